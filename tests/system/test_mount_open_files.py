@@ -47,17 +47,12 @@ def test_earlier_stores_to_a_mapping_do_not_come_back_after_o_trunc(lab, way):
     assert (near.mount / "file").read_bytes().strip(b"\0") == b""
 
 
-@pytest.mark.known_bug("rights7", controls=["control-start_plain", "control-start"])
 @needs_root
 @pytest.mark.parametrize("start", ["start_plain", "start"])
 @UNLISTED_OR_NOT
 def test_a_hard_link_elsewhere_shuts_nobody_out_of_an_open_file(lab, root, mode, start):  # noqa: F811
-    """P89, P53, P80. Files lie in a folder of mode 0711, and a user has them open. Their owner links them into a private
-    folder, as `cp -al` does. No name has changed, but reads now give ESTALE, an append that has returned on the mount is lost,
-    and the snapshot's copy gives EACCES for good.
-
-    Transaction::touch() raises InodeRow::named_at at every link or unlink of any of the inode's names, as if it had been
-    renamed."""
+    """A user has files open in a folder of mode 0711, and their owner links them into a private folder, as `cp -al` does. No
+    name has changed, so they stay usable, and so does their copy in a snapshot."""
     root.plain(f"umask 0; mkdir -m {mode} tools; mkdir -m 700 copy; head -c 30M /dev/urandom >tools/big; echo one >tools/log")
     ahead(f"snapshot create {lab.folder} / then")
     bob = getattr(lab.client("bob", user="1002:1002"), start)(ASK, stdin=subprocess.PIPE)
@@ -68,17 +63,12 @@ def test_a_hard_link_elsewhere_shuts_nobody_out_of_an_open_file(lab, root, mode,
     assert [ask(bob, call) for call in calls] == ["100", "3", "None", "one two", "one"]
 
 
-@pytest.mark.known_bug("rights17", controls=["control-start_plain", "control-start"])
 @needs_root
 @pytest.mark.parametrize("start", ["start_plain", "start"])
 @pytest.mark.parametrize("copying", ["cp -al", "cp -a"], ids=["linked", "control"])
 def test_a_removed_file_stays_usable_though_a_private_folder_has_a_link_to_it(lab, root, copying, start):  # noqa: F811
-    """P52, P53, P80. Root keeps a copy of a user's folder, made of hard links, in a folder of mode 0700. The user removes their
-    own files while they have them open. Reads and writes then give ESTALE, and the snapshot from which they would get one back
-    gives EACCES. No folder on their path has been closed, and without the link all of that works.
-
-    Transaction::set_name() drops a home with its last name unless it is the only one, so Reach judges the file by the private
-    folder."""
+    """Root keeps a copy of a user's folder, made of hard links, in a folder of mode 0700. The user removes their own files
+    while they have them open. Those stay usable, and so does their copy in a snapshot."""
     root.plain(
         f"""umask 022; mkdir work; mkdir -m 700 kept; head -c 30M /dev/urandom >work/big; echo one >work/log; chown -R 1001 work
                    {copying} work kept"""
@@ -224,3 +214,26 @@ def test_files_that_are_open_for_writing_do_not_use_up_the_daemons_descriptors(l
         assert job.read_line() == "ready\n"
     lab.client("another").plain("head -c 3000000 /dev/urandom >large")
     me.plain(command, timeout=20)
+
+
+@pytest.mark.lab(leases=False, settings=['orphan_grace = "3s"'])
+def test_a_removed_name_leads_to_a_privately_linked_file_only_while_that_is_kept_open(lab, root):
+    number = root.plain("umask 0; mkdir -m 700 kept; echo one >log; ln log kept; stat -c %i log").output.strip()
+    bob = lab.client("bob", user="1002:1002")
+    writer = bob.start_plain("exec 3>>log; echo; read; dd status=none >&3 <<<two", stdin=subprocess.PIPE)
+    writer.read_line()
+    witness = root.plain("touch witness; stat -c %i witness; rm log witness").output.strip()
+    eventually(lambda: root.plain(f"stat .ahead-inodes/{witness}", status=None).status != 0)
+    writer.tell(), writer.finish()
+    assert root.plain("cat kept/log").output == "one\ntwo\n"
+    eventually(lambda: bob.plain(f"stat .ahead-inodes/{number}", status=None).status != 0)
+
+
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("hiding", ["mv hall/file hall/secret", "mv hall/file kept/moved", "chmod 700 hall"])
+def test_a_file_with_hard_links_can_still_be_hidden(lab, root, hiding):
+    root.plain("umask 022; mkdir -m 711 hall other; mkdir -m 700 kept; echo text >hall/file")
+    bob = lab.client("bob", user="1002:1002")
+    by_number = "cat .ahead-inodes/" + bob.plain("stat -c %i hall/file").output
+    bob.daemon("pause"), root.plain(f"ln hall/file kept; ln hall/file other; {hiding}"), bob.daemon("resume")
+    assert "Stale" in bob.plain(by_number, status=1).errors

@@ -11,9 +11,18 @@ void Orphans::keep(const Caller& caller, const std::vector<Ino>& inos) {
     const InodeRow* row = state_.find_within_budget(ino);
     if (!row || !reach.reaches(*row)) continue;
     // With the removed folders above it, through which it is reached.
-    for (; row && row->inode.links == 0 && row->kept_since != state_.open_position();
-         row = state_.find(row->homes.front().folder)) {
-      begin_grace(state_, *state_.change(inode_key(row->inode.ino)));
+    std::vector<Ino> lowest = {ino};
+    for (const FormerName& name : row->former_names()) {
+      if (name.is_in_grace) lowest.push_back(name.folder);
+    }
+    if (lowest.size() > 1 && row->inode.links > 0)
+      begin_grace(state_, *state_.change(inode_key(ino)));
+    for (const Ino from : lowest) {
+      for (row = state_.find(from);
+           row && row->inode.links == 0 && row->kept_since != state_.open_position();
+           row = state_.find(row->homes.front().folder)) {
+        begin_grace(state_, *state_.change(inode_key(row->inode.ino)));
+      }
     }
     // Only a chain of a million removed folders is too much, and its file then lapses.
     std::ignore = state_.try_keep();
@@ -46,7 +55,16 @@ size_t Orphans::erase(Position since, Ino ino) {
   constexpr size_t kWeightOfXattrs = 8;
   state_.change(orphan_key(since, ino)).reset();
   const InodeRow* const row = state_.find(ino);
-  if (!row || row->inode.links > 0 || row->kept_since != since) return 1;
+  if (!row || row->kept_since != since) return 1;
+  if (row->inode.links > 0) {
+    if (!row->former) return 1;
+    std::vector<FormerName> names = row->former_names();
+    for (FormerName& name : names) name.is_in_grace = false;
+    const size_t weight = row->homes.size();
+    state_.change(inode_key(ino))->former =
+        state_.has_snapshots() ? std::optional(std::move(names)) : std::nullopt;
+    return weight;
+  }
   const bool has_xattrs = row->inode.has_xattrs;
   if (has_xattrs) state_.change(xattrs_key(ino)).reset();
   // Removing a folder that was closed must not open it in a snapshot (server/store/access.h). Any
@@ -63,7 +81,8 @@ size_t Orphans::erase(Position since, Ino ino) {
                                                            .lists = last.lists},
                                                  .homes = row->homes,
                                                  .named_at = row->named_at,
-                                                 .lists = row->lists};
+                                                 .lists = row->lists,
+                                                 .former = row->former};
   }
   note_collected(state_, ino);
   state_.change(inode_key(ino)).reset();

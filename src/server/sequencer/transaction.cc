@@ -28,6 +28,22 @@ void begin_grace(StateCache& state, InodeRow& row) {
   state.change(orphan_key(row.kept_since, row.inode.ino)) = OrphanRow{row.inode.ino};
 }
 
+// A file gains, moves or loses one of several names. That is nothing to those who use the others.
+static void keep_names_apart(StateCache& state, InodeRow& row, Ino removed_from) {
+  if (state.find(share_key())->cluster_version() < kNamesApartVersion) return;
+  for (Home& home : row.homes) home.named_before = row.named_at_in(home) + 1;
+  if (removed_from == Ino::none) return;
+  const FormerName removed{removed_from, row.named_at_in(removed_from)};
+  std::vector<FormerName> names = row.former_names();
+  std::erase_if(names, [&](const FormerName& name) {
+    return name.folder == removed.folder && name.named_at == removed.named_at;
+  });
+  if (names.size() == kMaxFormerNames) names.erase(names.begin());
+  names.push_back(removed);
+  row.former = std::optional(std::move(names));
+  begin_grace(state, row);
+}
+
 Transaction::Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
                          LongWrites& long_writes, LockTurns& lock_turns, WallTurns& wall_turns,
                          const Caller& caller, const Batch& batch, bool disk_full)
@@ -426,6 +442,10 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
     leased_changes_.add_wall(inode.ino, renamed);
   }
   if (inode.links > 0) {
+    if (renamed && !inode.is_folder() && std::max(before.links, inode.links) > 1) {
+      const Ino place = mutation.verb == Verb::rename ? mutation.to_folder : mutation.folder;
+      keep_names_apart(state_, row, touch.links < 0 ? place : Ino::none);
+    }
     if (renamed) row.named_at = inode.version;
     return;
   }
@@ -461,6 +481,7 @@ void Transaction::set_name(Ino folder, std::string_view name, Ino ino) {
   if (row && !is_volume_root(row->ino)) {
     Homes& homes = state_.change(inode_key(row->ino))->homes;
     const auto home = std::ranges::find(homes, folder, &Home::folder);
+    if (home->names > 1) home->named_before = 0;  // it may be the one that somebody knew
     if (--home->names == 0 && homes.size() > 1) homes.erase(home);
   }
   row.reset();

@@ -44,17 +44,25 @@ bool Reach::searches(const InodeRow& folder) {
 Ino Reach::way_to(const InodeRow& row) {
   // Reading other rows may end the life of this one.
   const Ino ino = row.inode.ino;
-  const Version named_at = row.named_at;
   const size_t homes = row.homes.size();
-  if (row.inode.links == 0 && !user_.owns(row.inode) && !knows_name(ino, 0)) return Ino::none;
+  const bool owns = user_.owns(row.inode);
+  const std::vector<FormerName> former_names = row.former_names();
+  const auto is_way = [&](Ino folder, Version named_at) {
+    const Passage passage = passage_to_children_of(folder);
+    return passage == Passage::listable ||
+           (passage == Passage::search_only && knows_name(ino, named_at));
+  };
+  if (row.inode.links == 0 && !owns && !knows_name(ino, 0)) return Ino::none;
   for (size_t index = 0; index < homes; index++) {
     // Asking again is cheaper than copying a list of 65,000 hard links, and counts as work done.
     const InodeRow* const again = index == 0 ? &row : rows_(ino);
     if (!again || index >= again->homes.size()) break;
     const Ino folder = again->homes[index].folder;
-    const Passage passage = passage_to_children_of(folder);
-    if (passage == Passage::listable) return folder;
-    if (passage == Passage::search_only && knows_name(ino, named_at)) return folder;
+    if (is_way(folder, again->named_at_in(again->homes[index]))) return folder;
+  }
+  for (const FormerName& name : former_names) {
+    if (name.is_in_grace && (owns || knows_name(ino, 0)) && is_way(name.folder, name.named_at))
+      return name.folder;
   }
   return Ino::none;
 }
@@ -128,11 +136,14 @@ bool Reach::fails_today(Inode then) {
   if (has_lost(R_OK) || (then.is_folder() && has_lost(X_OK))) return true;
   if (may_read_judged(user_, then) && !may_read_judged(user_, now)) return true;
   if (is_volume_root(live)) return false;  // what lies above it is above `.snapshot` too
+  const std::vector<FormerName> former_names = row->former_names();
   for (size_t index = 0; row && index < row->homes.size(); index++, row = latest_row(live)) {
-    if (is_open_today(slot_of(then.ino), row->homes[index].folder, live, row->named_at))
-      return false;
+    const Home& home = row->homes[index];
+    if (is_open_today(slot_of(then.ino), home.folder, live, row->named_at_in(home))) return false;
   }
-  return true;
+  return std::ranges::none_of(former_names, [&](const FormerName& name) {
+    return is_open_today(slot_of(then.ino), name.folder, live, name.named_at);
+  });
 }
 
 // Whether the user can get to `folder` now, and through it to `child`. If it cannot be listed, the
@@ -147,7 +158,7 @@ bool Reach::is_open_today(SnapshotSlot slot, Ino folder, Ino child, Version name
     if (passage == Passage::closed) break;
     if (passage == Passage::search_only) {
       const InodeRow* const then = rows_(in_slot(slot, child));
-      if (!then || then->named_at != child_named_at) break;
+      if (!then || then->named_at_in(in_slot(slot, folder)) != child_named_at) break;
     }
     const auto known = placed_openly_.find(in_slot(slot, folder));
     if (is_volume_root(folder) || known != placed_openly_.end()) {

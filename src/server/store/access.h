@@ -10,7 +10,8 @@
 //     (mode 0711), the name is the secret. The connection must then have looked that name up, or
 //     hold a handle for the inode that is no older than the name (see handles.h).
 //  3. A removed inode has no name. It is kept for those who have it open, so it needs a handle or
-//     ownership, and its last folder must still pass the first two rules.
+//     ownership, and its last folder must still pass the first two rules. A name that is removed
+//     while the inode has others leads to it in the same way, and for as long.
 //
 // The folders above a volume's root belong to other volumes. It keeps copies of their rows, called
 // ghosts, so the same rules hold across the boundary without a question to another server.

@@ -108,8 +108,25 @@ struct LineageRow {
 struct Home {
   Ino folder{};
   uint32_t names = 0;
+  // If not 0, one more than InodeRow::named_at was before a link came or went in another folder.
+  Version named_before = 0;
 
   AHEAD_FIELDS(folder, names)
+  AHEAD_ADDED_FIELDS(named_before)
+};
+
+// From this version on, rows may have that member, and FormerNames.
+inline constexpr FormatVersion kNamesApartVersion = 12;
+inline constexpr size_t kMaxFormerNames = 16;
+
+// A name that was removed while its inode had others. For those who knew only this one, the inode
+// is like a removed one: see access.h.
+struct FormerName {
+  Ino folder{};
+  Version named_at = 0;
+  bool is_in_grace = true;  // afterwards it counts only for snapshots
+
+  AHEAD_FIELDS(folder, named_at, is_in_grace)
 };
 
 // Nearly always just one, which is then not another wait for memory.
@@ -127,12 +144,22 @@ inline void fields_of(Homes& homes, Decoder& decode) {
 
 struct InodeRow {
   bool lives_in(Ino folder) const { return std::ranges::count(homes, folder, &Home::folder) > 0; }
+  Version named_at_in(const Home& home) const {
+    return home.named_before ? home.named_before - 1 : named_at;
+  }
+  Version named_at_in(Ino folder) const {
+    const auto home = std::ranges::find(homes, folder, &Home::folder);
+    return home == homes.end() ? named_at : named_at_in(*home);
+  }
+  std::vector<FormerName> former_names() const {
+    return former ? *former : std::vector<FormerName>();
+  }
 
   Inode inode;
   uint32_t changed_by = 0;
   SnapshotId changed_after = 0;  // see difference.h; 0 if it is not in the index
   Homes homes;                   // once removed, its last, with no names
-  Position kept_since = 0;       // once removed, when its grace period began
+  Position kept_since = 0;       // once it has lost a name, when its grace period began
   // Its version when it was last moved, linked, or lost one of several names. An older handle does
   // not show that its holder knows where it is now.
   Version named_at = 0;
@@ -152,11 +179,12 @@ struct InodeRow {
   // Of a ghost: the last WallChange that it has heard of, and its new wall while that is under way.
   uint64_t wall_change = 0;
   Rare<Wall> loosened;
-  Rare<AccessLists> lists;  // from version 9 on: see lists.h
+  Rare<AccessLists> lists;               // from version 9 on: see lists.h
+  Rare<std::vector<FormerName>> former;  // the latest kMaxFormerNames
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)
   AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost, writer, private_to, saved_late_at, since,
-                     has_history, wall_change, loosened, lists, changed_after)
+                     has_history, wall_change, loosened, lists, changed_after, former)
 };
 
 struct NameRow {
