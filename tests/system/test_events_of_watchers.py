@@ -25,16 +25,10 @@ shutil.move(f"inbox/{name}", sys.argv[1])
 """
 
 
-@pytest.mark.known_bug("moves2", controls=["control"])
 @pytest.mark.parametrize("writer", ["job", "colleague", "control"])
 def test_a_watcher_hears_that_a_file_is_closed_only_when_it_is(lab, writer):
-    """P1, P22, P104. A hot folder, as with `inotifywait -e close_write` or incron: the watcher moves each file away once its
-    writer has closed it. `mv big inbox/` in a job, or on a colleague's mount, is heard as closed at its first saved batch. The
-    watcher takes that part and removes the file, `mv` writes the rest to the removed file and removes its source, and both end
-    with 0. No fault is needed. With `--wait` the event comes at the close.
-
-    The echo for new content opens the file for writing and closes it (client/fuse/echoes.cc), whether or not the true writer
-    still has it open."""
+    """A hot folder, as with `inotifywait -e close_write` or incron, moves each file away once its writer has closed it. It
+    gets all of what a job or a colleague moves there."""
     office = lab.client("office", "80ms", mbit=100)
     source, taken = lab.scratch / "big", lab.scratch / "taken"
     office.plain("mkdir inbox"), local(f"head -c 30000000 /dev/urandom >{source}")
@@ -231,3 +225,23 @@ def test_a_watch_on_a_read_only_mount_hears_or_is_refused(lab, case):
     if "Watches established" in watcher.read_line() + watcher.read_line():
         farm.plain("touch rtl/new")
         assert "CREATE new" in watcher.finish(None).output
+
+
+@pytest.mark.parametrize("writer", ["job", "colleague", "colleague's job"])
+def test_new_content_is_heard_at_once_and_its_close_only_when_the_last_writer_closes(lab, writer):
+    """The writer goes on running, and the watcher's machine has the file open."""
+    office = lab.client("office")
+    office.plain("mkdir inbox; touch inbox/file")
+    watcher = office.start_plain("exec timeout 100 inotifywait -m -e modify,close_write --format '%e %f' inbox 2>&1 <inbox/file")
+
+    def heard_before(event):
+        return list(iter(lambda: watcher.read_line().strip() or pytest.fail(f"no {event}"), event))
+    heard_before("Watches established.")
+    client = office if writer == "job" else lab.client("branch")
+    job = (client.start if "job" in writer else client.start_plain)(
+        "exec 3>>inbox/file; echo one >>inbox/file; echo >inbox/other; read; echo two >&3; exec 3>&-; read",
+        stdin=subprocess.PIPE)
+    early = heard_before("CLOSE_WRITE,CLOSE other")
+    assert "MODIFY file" in early and "CLOSE_WRITE,CLOSE file" not in early
+    job.tell(), heard_before("CLOSE_WRITE,CLOSE file")
+    assert office.plain("cat inbox/file").output == "one\ntwo\n"

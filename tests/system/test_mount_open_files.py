@@ -217,7 +217,7 @@ def test_files_that_are_open_for_writing_do_not_use_up_the_daemons_descriptors(l
 
 
 @pytest.mark.lab(leases=False, settings=['orphan_grace = "3s"'])
-def test_a_removed_name_leads_to_a_privately_linked_file_only_while_that_is_kept_open(lab, root):
+def test_a_removed_name_leads_to_a_privately_linked_file_only_while_that_is_kept_open(lab, root):  # noqa: F811
     number = root.plain("umask 0; mkdir -m 700 kept; echo one >log; ln log kept; stat -c %i log").output.strip()
     bob = lab.client("bob", user="1002:1002")
     writer = bob.start_plain("exec 3>>log; echo; read; dd status=none >&3 <<<two", stdin=subprocess.PIPE)
@@ -231,7 +231,7 @@ def test_a_removed_name_leads_to_a_privately_linked_file_only_while_that_is_kept
 
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("hiding", ["mv hall/file hall/secret", "mv hall/file kept/moved", "chmod 700 hall"])
-def test_a_file_with_hard_links_can_still_be_hidden(lab, root, hiding):
+def test_a_file_with_hard_links_can_still_be_hidden(lab, root, hiding):  # noqa: F811
     root.plain("umask 022; mkdir -m 711 hall other; mkdir -m 700 kept; echo text >hall/file")
     bob = lab.client("bob", user="1002:1002")
     by_number = "cat .ahead-inodes/" + bob.plain("stat -c %i hall/file").output

@@ -132,6 +132,12 @@ class Daemon final : public Client {
               });
             }};
   }
+  std::shared_ptr<void> note_writer(Ino file, std::optional<Version> made) override {
+    asio::post(io_, [this, file, made] { engine_.closed_files().add_writer(file, made); });
+    return {nullptr, [this, file](void*) {
+              asio::post(io_, [this, file] { engine_.closed_files().remove_writer(file); });
+            }};
+  }
   std::shared_ptr<void> note_lossy_file(Ino file) override {
     // At once if this is the verdict, for which a job's batch may be waiting.
     asio::dispatch(io_, [this, file] { jobs_.lossy_files().add(file); });

@@ -78,6 +78,8 @@ class Client {
   // the file from the end of the next let_jobs_know() on comes after them. Only that may wait.
   virtual std::shared_ptr<void> note_unsaved_writes(Ino file) = 0;
   virtual void let_jobs_know() = 0;
+  // While the result lasts, the mount has the file open for writing: see ClosedFiles::add_writer.
+  virtual std::shared_ptr<void> note_writer(Ino file, std::optional<Version> made) = 0;
   // While the result lasts, the file is one of the LossyFiles.
   virtual std::shared_ptr<void> note_lossy_file(Ino file) = 0;
   // Has the stores to a file's mappings saved, and holds its argument until then. It must not wait.

@@ -52,6 +52,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
     : cache_(cache),
       on_news_(std::move(on_news)),
       held_locks_(config.folder + "/locks"),
+      closed_files_(io, std::bind_front(&Engine::tell_of_closes, this)),
       router_(io, {.tls = std::move(tls),
                    .servers = config.servers,
                    .patience = config.patience,
@@ -295,8 +296,17 @@ void Engine::on_changes(Changes changes) {
   auto saved = saved_changes(cache_.index(), changes.facts, changes.facts.inodes, false);
   cache_filler_.take_hint(changes.facts);
   if (hear_of_changes_) hear_of_changes_(std::move(saved));
+  if (hear_of_changes_) hear_of_changes_(saved_closes(cache_.index(), changes.closed));
   tell_of_names(changes.facts);
   save_later();
+}
+
+void Engine::tell_of_closes(const std::vector<ClosedFile>& files, bool are_by_jobs) {
+  if (stopped_) return;
+  if (are_by_jobs && hear_of_changes_) hear_of_changes_(saved_closes(cache_.index(), files));
+  std::map<VolumeId, std::vector<ClosedFile>> by_volume;
+  for (const ClosedFile& file : files) by_volume[volume_of(file.ino)].push_back(file);
+  for (const auto& [volume, closed] : by_volume) router_.link(volume).tell_of_closes(closed);
 }
 
 void Engine::note_gap() {
@@ -319,6 +329,7 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
   const Time kept_since =
       (wall_time() - 2 * keep_open_every_).count() + link_.timing().clock_offset();
   BlockOrigins::Plan plan = origins_.plan(batch, usage != nullptr, kept_since);
+  const std::vector<Ino> written = closed_files_.note_batch(batch, usage != nullptr);
   auto judged = [=, this, done = std::move(done), withheld = std::move(withheld),
                  hashes = plan.deduplication.hashes, changed = std::move(plan.changed)](
                     const Batch& batch, Result<Judgement> judgement) {
@@ -329,6 +340,7 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
       cache_filler_.take(batch, *hashes, *judgement);
       if (hear_of_changes_) hear_of_changes_(std::move(saved));
     }
+    closed_files_.note_verdict(written, judgement ? &judgement->verdict : nullptr);
     read_leases_.judged(withheld, judgement ? &*judgement : nullptr);
     if (!judgement) return done(judgement.error());
     rooms_.note(*judgement);

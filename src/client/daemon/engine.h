@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "client/daemon/block_origins.h"
+#include "client/daemon/closed_files.h"
 #include "client/daemon/config.h"
 #include "client/daemon/earlier_writes.h"
 #include "client/daemon/group_history.h"
@@ -70,6 +71,7 @@ class Engine {
   WarningRelay& warnings() { return warnings_; }
   HeldLocks& held_locks() { return held_locks_; }
   EarlierWrites& earlier_writes() { return earlier_writes_; }
+  ClosedFiles& closed_files() { return closed_files_; }
   JobDeadlines& job_deadlines() { return job_deadlines_; }
   const QuotaRooms& rooms() const { return rooms_; }
   Fetcher& fetcher() { return fetcher_; }
@@ -92,6 +94,7 @@ class Engine {
   Session::Deadlines deadlines_in(VolumeId volume);
   void on_changes(Changes changes);
   void note_gap();
+  void tell_of_closes(const std::vector<ClosedFile>& files, bool are_by_jobs);
   void tell_of_names(const Facts& facts) const;
   void note_uses(const Batch& batch, Usage* usage);
   void note_use(Ino ino, Aspect aspect, Usage* usage);
@@ -118,6 +121,7 @@ class Engine {
   std::string owner_;                   // of the cache; empty until the first Welcome
   HeldLocks held_locks_;                // outlives the router, whose batches may hold up jobs
   EarlierWrites earlier_writes_;
+  ClosedFiles closed_files_;
   JobDeadlines job_deadlines_;
   BlockOrigins origins_{cache_};
   Packer packer_;

@@ -374,6 +374,7 @@ void JobServer::send_unsent(const JobPtr& job) {
   }
   if (!job->socket && !locks.end_job(*job->stream, wake)) return;
   barred_jobs_.erase(job);
+  if (!job->socket) engine_.closed_files().end_job(*job->stream);
   if (!job->socket) end_stream(*job->stream, job->temp_place);
 }
 
@@ -489,6 +490,7 @@ void JobServer::handle(const JobPtr& job, AskLink ask) {
 void JobServer::handle(const JobPtr& job, OpenFiles files) {
   if (open_files_ - job->open_files.size() + files.inos.size() > kMaxOpenFilesOfJobs)
     return send(*job, JobRefused{"your jobs have too many files of the share open"});
+  if (job->stream) engine_.closed_files().note_survey(*job->stream, files);
   keep_open(*job, std::move(files.inos));
 }
 

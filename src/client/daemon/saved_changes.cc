@@ -82,4 +82,15 @@ std::vector<SavedChange> saved_changes(const Index& index, const Facts& facts,
   return changes;
 }
 
+std::vector<SavedChange> saved_closes(const Index& index, std::span<const ClosedFile> files) {
+  std::vector<SavedChange> changes;
+  for (const auto& [ino, content, folder] : files) {
+    changes.push_back({.kind = Kind::close,
+                       .folder = folder == Ino::none ? index.home_of(ino) : folder,
+                       .ino = ino,
+                       .version = content});
+  }
+  return changes;
+}
+
 }  // namespace ahead::client

@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "wire/protocol/facts.h"
+#include "wire/protocol/messages.h"
 
 namespace ahead::client {
 
@@ -16,7 +16,8 @@ struct SavedChange {
     name,
     content,
     attributes,
-    gap,  // any number of changes may have gone untold
+    close,  // by its writers; `version` is then that of the content
+    gap,    // any number of changes may have gone untold
   };
 
   Kind kind{};
@@ -37,5 +38,6 @@ struct SavedChange {
 // Before the index has taken these in. Names come first.
 std::vector<SavedChange> saved_changes(const Index& index, const Facts& facts,
                                        std::span<const Inode> inodes, bool is_by_mount);
+std::vector<SavedChange> saved_closes(const Index& index, std::span<const ClosedFile> files);
 
 }  // namespace ahead::client

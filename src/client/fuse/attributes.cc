@@ -200,8 +200,13 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
       which & FUSE_SET_ATTR_SIZE
           ? Mutation{.verb = Verb::resize, .ino = ino, .offset = uint64_t(wanted->st_size)}
           : attribute_change(ino, *wanted, which, share.client().now());
+  const auto echoed = request.is_self_access() ? request.mount.handles.open_inode(ino) : nullptr;
+  const auto turn =
+      echoed ? echoed->kernel_size.try_turn_to_grow() : std::unique_lock<std::mutex>();
   if (request.is_self_access()) {
-    // An echo changes nothing.
+    // An echo changes nothing. But the kernel takes the size in its answer whatever it has heard
+    // since, which would cut short a mapping of a file that had grown meanwhile.
+    if (echoed && !turn) return Error{EAGAIN};
   } else if (change.verb == Verb::resize) {
     if (!file) AHEAD_TRY(presume_access(request, ino, W_OK));
     AHEAD_TRY(change_bytes(request, ino, {change}));
@@ -223,7 +228,8 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
   withhold_growth(request.mount, node, *status);
   if (inode->is_file())
     owner_of(request, node).pending_sizes.note(request.thread, ino, status->st_size);
-  reply_attributes(request, node, *status);
+  const auto reply = [&] { reply_attributes(request, node, *status); };
+  turn ? request.mount.echoes.finish(reply) : reply();
   return {};
 }
 

@@ -11,6 +11,8 @@
 namespace ahead::client::mount {
 namespace {
 
+using Kind = SavedChange::Kind;
+
 constexpr std::chrono::seconds kLongestOpening(2);
 constexpr std::chrono::milliseconds kLatestLookUp(200);  // that was sent before an echo ended
 constexpr size_t kOpeningsKept = 256;
@@ -51,6 +53,7 @@ Status Echoes::play(const Folder& folder, Answers answers, const std::function<b
     const int error = call(opened.get()) ? 0 : errno;
     lock.lock();
     thread_ = 0;
+    ended_++;
     const Clock::time_point now = Clock::now();
     for (auto& [file, end] : displaced_) end = std::min(end, now);
     std::erase_if(displaced_, [&](const auto& one) { return one.second < now - kLatestLookUp; });
@@ -95,32 +98,34 @@ Status Echoes::removed_name(const Folder& folder, const std::string& name, bool 
   });
 }
 
-Status Echoes::change(const Folder& folder, const std::string& name, bool is_written) {
-  const Ino ino = folder.ino == kByInodeIno
-                      ? Ino{std::stoull(name)}
-                      : mount_.share.cache().find_name(folder.ino, name).value_or(Ino::none);
+Status Echoes::change(const Folder& folder, const std::string& name, Ino ino, Kind kind) {
   const bool may_be_mapped = mount_.handles.open_inode(ino) != nullptr;
   return play(folder, {}, [&](int at) {
     const Fd file(openat(at, name.c_str(), kOnlyAPlace));
     const std::string path = link_to(file);
     const std::optional<KernelInode> found = kernel_inode(path);
     if (!found || found->device != mount_.self_access.device()) return errno = ENOENT, false;
-    // To open a program for writing would give ETXTBSY to whoever starts it just then. And the
-    // answer to a new time sets the kernel's size, which could cut short a mapping of a growing
-    // file.
+    // To open a program for writing would give ETXTBSY to whoever starts it just then.
     const bool may_be_run = found->mode & (S_IXUSR | S_IXGRP | S_IXOTH);
-    if (!is_written || !S_ISREG(found->mode) || (may_be_run && may_be_mapped))
+    if (kind == Kind::close) {
+      if (found->ino != ino || may_be_run) return errno = ENOENT, false;
+      return bool(Fd(open(path.c_str(), O_WRONLY | O_CLOEXEC | PageKeeper::kOpenFlag)));
+    }
+    if (kind != Kind::content || !S_ISREG(found->mode) || (may_be_run && may_be_mapped))
       return removexattr(path.c_str(), kAttribute) == 0;
+    // It is refused while the kernel is being told of the file's growth.
     const timespec only_mtime[] = {{.tv_nsec = UTIME_OMIT}, {.tv_nsec = UTIME_NOW}};
-    if (may_be_run) return utimensat(AT_FDCWD, path.c_str(), only_mtime, 0) == 0;
-    const Fd writer(open(path.c_str(), O_WRONLY | O_CLOEXEC | PageKeeper::kOpenFlag));
-    return writer && fallocate(writer.get(), FALLOC_FL_KEEP_SIZE, 0, 1) == 0;
+    while (utimensat(AT_FDCWD, path.c_str(), only_mtime, 0) != 0) {
+      if (errno != EAGAIN || mount_.self_access.has_ended()) return false;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    return true;
   });
 }
 
-Status Echoes::change(Ino file, bool is_written) {
-  return change({kByInodeIno, private_folder()}, std::to_string(static_cast<uint64_t>(file)),
-                is_written);
+Status Echoes::change(Ino file, Kind kind) {
+  return change({kByInodeIno, private_folder()}, std::to_string(static_cast<uint64_t>(file)), file,
+                kind);
 }
 
 std::optional<fuse_entry_param> Echoes::answer(pid_t thread, const Place& place) {
@@ -140,6 +145,13 @@ std::optional<fuse_entry_param> Echoes::answer(pid_t thread, const Place& place)
 Status Echoes::admit() {
   const std::lock_guard lock(mutex_);
   return was_busy_ ? Error{EBUSY} : Status();
+}
+
+void Echoes::finish(const std::function<void()>& reply) {
+  std::unique_lock lock(mutex_);
+  const uint64_t before = ended_;
+  reply();
+  has_ended_.wait(lock, [&] { return thread_ == 0 || ended_ != before; });
 }
 
 bool Echoes::is_working_folder(const Place& place) {

@@ -38,14 +38,16 @@ class Echoes {
   // `ended` is the inode that has gone with it, if its own watchers are to hear of that.
   Status removed_name(const Folder& folder, const std::string& name, bool is_folder,
                       Ino ended = Ino::none);
-  Status change(const Folder& folder, const std::string& name, bool is_written);
-  Status change(Ino file, bool is_written);
+  Status change(const Folder& folder, const std::string& name, Ino ino, SavedChange::Kind kind);
+  Status change(Ino file, SavedChange::Kind kind);
 
   // The rest is for the handlers of requests. What a look-up by the daemon is to find, if it
   // belongs to an echo. Its `ino` is 0 if the name is to be absent.
   std::optional<fuse_entry_param> answer(pid_t thread, const Place& place);
   // The answer to the request that would change a name.
   Status admit();
+  // Answers the echo's last request with `reply`, and waits until the kernel has acted on that.
+  void finish(const std::function<void()>& reply);
   static fuse_entry_param phantom(bool is_folder);
   // A program has looked the file up in order to open it, and then has done so. The first is false
   // if an echo may have taken the kernel's entry from under it, so that it had better walk again.
@@ -63,7 +65,8 @@ class Echoes {
 
   MountState& mount_;
   std::mutex mutex_;
-  pid_t thread_ = 0;  // that is making an echo
+  pid_t thread_ = 0;    // that is making an echo
+  uint64_t ended_ = 0;  // how many have
   Ino folder_{};
   Answers answers_;
   bool was_busy_ = false;

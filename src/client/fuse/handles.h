@@ -38,6 +38,7 @@ struct Handle {
   std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it runs, or could be mapped for writing
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
   std::shared_ptr<PageKeeper::Grip> grip;  // if it reads and writes
+  std::shared_ptr<void> writing;           // see Client::note_writer
   bool reads = false, writes = false;
   std::atomic<bool> runs = false;  // it is execve's, or has been found mapped as code
   std::atomic<bool> is_execves = false;

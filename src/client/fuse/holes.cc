@@ -13,7 +13,6 @@ Status allocate(Request& request, fuse_ino_t node, int mode, off_t offset, off_t
                 fuse_file_info*) {
   constexpr int kZeroes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if (mode & ~(kZeroes | FALLOC_FL_KEEP_SIZE)) return Error{EOPNOTSUPP};
-  if (request.is_self_access()) return {};  // an echo
   const Ino ino = ino_of(node);
   const uint64_t start = offset, count = length;
   std::vector<Mutation> changes;

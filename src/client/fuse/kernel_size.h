@@ -45,6 +45,7 @@ class KernelSize {
   }
   // For allowing growth. Its holder may wait for pages to be read or written, so those must not.
   std::unique_lock<std::mutex> turn_to_grow() { return std::unique_lock(growing_); }
+  std::unique_lock<std::mutex> try_turn_to_grow() { return {growing_, std::try_to_lock}; }
   // The kernel may hear of this size.
   void allow(uint64_t size) {
     const std::lock_guard lock(mutex_);

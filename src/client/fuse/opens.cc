@@ -105,6 +105,12 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   handle->runs = handle->is_execves = file.flags & kOpenedToExecute;
   handle->writer = handle->opener = request.thread;
   handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks && may_open_by_number(request);
+  if (handle->writes) {
+    const bool is_made =
+        (file.flags & O_TRUNC) || ((file.flags & O_CREAT) && inode.content_version == 0);
+    handle->writing = request.mount.share.client().note_writer(
+        inode.ino, is_made ? std::optional(inode.content_version) : std::nullopt);
+  }
   handle->inode->note_size_given(inode.size);
   handle->inode->lookers.note_size_given(inode.size);
   if (file.flags & O_TRUNC) handle->inode->size_floor.note_given_at_open(handle->id, 0);

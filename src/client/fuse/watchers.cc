@@ -12,6 +12,7 @@ using Kind = SavedChange::Kind;
 
 constexpr size_t kMostNews = 100'000;  // beyond which they count as a gap
 constexpr auto kPauseForFileInUse = 100ms;
+constexpr auto kLatestClose = 2s;
 constexpr int kTriesForFileInUse = 50;
 // A look through /proc is followed by a rest of so many times its cost, with and without news.
 constexpr int kLeastRest = 30, kLongestRest = 500;
@@ -173,7 +174,14 @@ bool Watchers::pass_on(const News& news) {
   } else if (change.kind == Kind::name) {
     pass_on_name(news, folder);
   } else {
-    pass_on_change(change, folder, watch_for(news, change.ino));
+    // News of a close is slow, so a young watch could hear of one from before it was set.
+    const auto if_concerned = [&](Watch* watch) -> Watch* {
+      if (!watch || news.at > watch->since + kLatestClose) return watch;
+      if (change.kind == Kind::content) watch->written_early.insert(change.ino);
+      return change.kind != Kind::close || watch->written_early.contains(change.ino) ? watch
+                                                                                     : nullptr;
+    };
+    pass_on_change(change, if_concerned(folder), if_concerned(watch_for(news, change.ino)));
   }
   return watches_.contains(change.folder);
 }
@@ -194,7 +202,7 @@ void Watchers::pass_on_name(News news, Watch* folder) {
   if (change.is_by_mount) return;
   const Ino left = change.before != change.ino ? change.before.value_or(Ino::none) : Ino::none;
   const bool was_watched = watch_for(news, left), has_ended = was_watched && change.was_last_name;
-  if (was_watched && !change.was_folder) std::ignore = mount_.echoes.change(left, false);
+  if (was_watched && !change.was_folder) std::ignore = mount_.echoes.change(left, Kind::attributes);
   const bool has_gone = change.ino == Ino::none
                             ? change.before != Ino::none
                             : left != Ino::none && (change.was_folder || change.is_folder);
@@ -219,7 +227,7 @@ void Watchers::announce_name(News news) {
     // Most watchers look at a name whatever they hear of it.
     if (!change.former_name.empty())
       std::ignore = mount_.echoes.removed_name(at, change.former_name, change.is_folder);
-    std::ignore = mount_.echoes.change(at, change.name, false);
+    std::ignore = mount_.echoes.change(at, change.name, change.ino, Kind::attributes);
     return named;
   });
   news.change.former_name.clear();
@@ -228,24 +236,27 @@ void Watchers::announce_name(News news) {
 }
 
 void Watchers::pass_on_change(const SavedChange& change, Watch* folder, Watch* own) {
-  const bool is_written = change.kind == Kind::content;
+  const bool is_close = change.kind == Kind::close;
+  if (Inode now; is_close && mount_.share.cache().find_inode(change.ino, now) &&
+                 now.content_version > change.version)
+    return;  // somebody is writing it again
   const auto tell = [&](Ino in, const std::string& name) {
     return change.is_by_mount || echo_in(in, [&](const Echoes::Folder& at) {
-             return mount_.echoes.change(at, name, is_written);
+             return mount_.echoes.change(at, name, change.ino, change.kind);
            });
   };
   bool is_told = change.is_by_mount;
   if (folder) {
     for (auto name = folder->names.lower_bound({change.ino, ""});
          name != folder->names.end() && name->first == change.ino; ++name) {
-      folder->entries.at(name->second).version = change.version;
+      if (!is_close) folder->entries.at(name->second).version = change.version;
       is_told |= tell(change.folder, name->second);
     }
   }
   if (!own) return;
-  own->inode.version = change.version;
+  if (!is_close) own->inode.version = change.version;
   if (!is_told && change.is_folder) tell(change.ino, ".");
-  if (!is_told && !change.is_folder) std::ignore = mount_.echoes.change(change.ino, is_written);
+  if (!is_told && !change.is_folder) std::ignore = mount_.echoes.change(change.ino, change.kind);
 }
 
 // An IDE watches thousands of folders, so many are asked for at once.

@@ -49,6 +49,7 @@ class Watchers {
     std::optional<std::string> path;
     std::map<std::string, Entry> entries;
     std::set<std::pair<Ino, std::string>> names;  // the same, by inode
+    std::set<Ino> written_early;                  // in its first seconds
   };
 
   Result<Watch> watch_on(const Inode& inode);

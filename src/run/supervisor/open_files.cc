@@ -59,8 +59,10 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
   OpenFilePlaces places;
   std::map<pid_t, pid_t> real_pids;
   std::map<pid_t, std::vector<Ino>> listed;
+  Position last_rollback = 0;
   {
     const JobLock lock;
+    last_rollback = job().journal.last_rollback;
     places = job().open_file_places;
     job().processes.for_each([&](const Process& process) REQUIRES_JOB_LOCK {
       // One that has ended may yet be rolled back.
@@ -88,8 +90,32 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
   std::erase_if(all, [](Ino ino) { return ino == Ino::none || ino == Ino::root; });
   std::ranges::sort(all);
   all.resize(std::min<size_t>(std::ranges::unique(all).begin() - all.begin(), kMaxOpenFilesOfJob));
-  if (all == all_) return std::nullopt;
-  return OpenFiles{all_ = std::move(all)};
+  const bool is_news = all != all_;
+  mark_.needs_another |= is_news;
+  OpenFiles files{all_ = std::move(all)};
+  keep_mark(files, last_rollback);
+  if (!is_news && !files.is_saved_up_to_mark && !files.is_mark) return std::nullopt;
+  return files;
+}
+
+// `last_rollback` is from before the survey.
+void OpenFileSurvey::keep_mark(OpenFiles& files, uint64_t last_rollback) {
+  const JobLock lock;
+  const Journal& journal = job().journal;
+  if (mark_.is_awaited) {
+    if (journal.confirmed < mark_.tail) return;
+    files.is_saved_up_to_mark = journal.last_rollback == mark_.last_rollback;
+    mark_.needs_another |= !files.is_saved_up_to_mark;
+    mark_.is_awaited = false;
+  }
+  files.is_mark = mark_.needs_another || journal.last_change != mark_.last_change;
+  if (!files.is_mark) return;
+  mark_ = {.tail = journal.tail(),
+           .last_change = journal.last_change,
+           .last_rollback = last_rollback,
+           .is_awaited = true,
+           // The daemon may not have heard of those changes yet.
+           .needs_another = journal.confirmed < journal.last_change};
 }
 
 }  // namespace ahead::run

@@ -15,10 +15,20 @@ class OpenFileSurvey {
  public:
   // Before the first process starts.
   static void prepare();
-  // Nothing if it is the same as last time. Takes the job's lock.
+  // Nothing if there is no news. Takes the job's lock.
   std::optional<OpenFiles> take();
 
  private:
+  // Positions in the journal, as of the last OpenFiles::is_mark.
+  struct Mark {
+    uint64_t tail = 0, last_change = 0, last_rollback = 0;
+    bool is_awaited = false;
+    bool needs_another = false;
+  };
+
+  void keep_mark(OpenFiles& files, uint64_t last_rollback);
+
+  Mark mark_;
   std::map<pid_t, std::vector<Ino>> by_process_;
   std::vector<Ino> all_;
 };

@@ -19,8 +19,10 @@ struct Change {
   SessionId author{};
   std::vector<Names> names;  // each of Kind::changes
   std::vector<Touched> inodes;
+  std::vector<ClosedFile> closed;
 
   AHEAD_FIELDS(author, names, inodes)
+  AHEAD_ADDED_FIELDS(closed)
 };
 
 }  // namespace ahead::server

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "server/sequencer/append_ends.h"
+#include "server/sequencer/closes.h"
 #include "server/sequencer/corrections.h"
 #include "server/sequencer/expiry.h"
 #include "server/sequencer/transaction.h"
@@ -74,7 +75,7 @@ void Sequencer::log_term() {
 void Sequencer::found_share() {
   ShareRow& share = state_.change(share_key()).emplace(ShareRow{options_.cluster});
   if (options_.volume == VolumeId::root) {
-    state_.change(inode_key(Ino::root)) = InodeRow{options_.root};
+    state_.change(inode_key(Ino::root)).emplace().inode = options_.root;
   } else {  // it gets its root from AnchorVolume
     share.volume = options_.volume;
     share.raised_to = kVolumesVersion;
@@ -195,6 +196,8 @@ Sequencer::Progress Sequencer::try_message(const std::shared_ptr<Caller>& caller
     caller->waits_for = std::max(caller->waits_for, state_.take_seen());
   } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
     orphans_.keep(*caller, open->inos);
+  } else if (const auto* closes = std::get_if<TellOfCloses>(&message)) {
+    announce_closes(state_, *caller, *closes);
   }
   if (state_.open_bytes() >= kEntryTargetBytes) close_entry();
   return attempt.progress;

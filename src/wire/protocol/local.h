@@ -200,8 +200,13 @@ struct AskServers {
 // removed. It replaces the last one. Unanswered.
 struct OpenFiles {
   std::vector<Ino> inos;
+  // A file that the job has closed may be open again after a rollback. The first of these says that
+  // all which the job had done at the last message with the second is confirmed, and was not
+  // undone.
+  bool is_saved_up_to_mark = false, is_mark = false;
 
   AHEAD_FIELDS(inos)
+  AHEAD_ADDED_FIELDS(is_saved_up_to_mark, is_mark)
 };
 
 // The job may have seen later versions of these than the cache has. Unanswered.

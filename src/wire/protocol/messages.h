@@ -192,6 +192,24 @@ struct PresentHandles {
   AHEAD_FIELDS(handles)
 };
 
+inline constexpr FormatVersion kClosesVersion = 12;
+
+// All of one client's writers have closed it, and what they wrote is saved.
+struct ClosedFile {
+  Ino ino{};
+  Version content = 0;  // that they left. The news is void once somebody has written again.
+  Ino folder{};         // whose watchers are to hear of it; the servers fill it in
+
+  AHEAD_FIELDS(ino, content, folder)
+};
+
+// Of at most kInodesKeptOpenAtOnce files, from kClosesVersion on. Unanswered.
+struct TellOfCloses {
+  std::vector<ClosedFile> files;
+
+  AHEAD_FIELDS(files)
+};
+
 // Watches folders that the client has cached from earlier. Unanswered.
 struct Watch {
   std::vector<Ino> folders;
@@ -219,9 +237,10 @@ struct Changes {
   Facts facts;
   bool missed = false;  // the client was too slow, and some before this were dropped
   std::optional<LogPoint> point;
+  std::vector<ClosedFile> closed;
 
   AHEAD_FIELDS(facts, missed)
-  AHEAD_ADDED_FIELDS(point)
+  AHEAD_ADDED_FIELDS(point, closed)
 };
 
 // Answers one VolumeQuestion.
@@ -236,9 +255,9 @@ struct ToVolume {
 };
 
 // Hello and Refusal keep their places and first fields in every version.
-using ToServer =
-    std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch, DeduplicatedBatch,
-                 Subscribe, Unsubscribe, PresentHandles, FromVolume, KeepLeases, AskWarnings, Mark>;
+using ToServer = std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch,
+                              DeduplicatedBatch, Subscribe, Unsubscribe, PresentHandles, FromVolume,
+                              KeepLeases, AskWarnings, Mark, TellOfCloses>;
 using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes, ToVolume,
                               LeaseNews, Warning, WarningEnd>;
 

@@ -123,6 +123,9 @@ void ChangeStream::merge(Change& change) {
   for (const Change::Touched& touched : change.inodes) {
     if (News* const news = news_of(touched.folder)) news->inodes[touched.ino] |= touched.content;
   }
+  for (const ClosedFile& file : change.closed) {
+    if (News* const news = news_of(file.folder)) news->closed[file.ino] = file.content;
+  }
 }
 
 bool ChangeStream::has_news_due(Clock::time_point now) {
@@ -186,6 +189,7 @@ uint64_t ChangeStream::announce(const State& state, Ino folder, News& news) {
   }
   notification.fill(std::move(news.names), news.inodes,
                     std::min<uint64_t>(allowed - least, kReplyTargetBytes));
+  notification.add_closes(news.closed);
   uint64_t cost = 0;
   for (Watcher* const watcher : audience) {
     const Message* const message = notification.for_user(watcher->user, *watcher->handles);

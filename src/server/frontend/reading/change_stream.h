@@ -52,11 +52,12 @@ class ChangeStream {
   };
   // One folder's changes since its last message.
   struct News {
-    size_t items() const { return names.names.size() + inodes.size(); }
+    size_t items() const { return names.names.size() + inodes.size() + closed.size(); }
 
     std::optional<SessionId> sole_author;
     Names names;                        // in order, so the last of a name holds
     absl::btree_map<Ino, bool> inodes;  // and whether the content changed
+    absl::btree_map<Ino, Version> closed;
   };
 
   void run();

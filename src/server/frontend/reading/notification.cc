@@ -41,6 +41,15 @@ void Notification::fill(Names names, const absl::btree_map<Ino, bool>& inodes,
   }
 }
 
+void Notification::add_closes(const absl::btree_map<Ino, Version>& closed) {
+  for (const auto& [ino, content] : closed) {
+    const auto row = state_.get(inode_key(ino));
+    if (row && row->inode.links > 0 && row->lives_in(folder_) &&
+        row->inode.content_version == content)
+      closed_.push_back({ino, content, folder_});
+  }
+}
+
 const Message* Notification::for_user(const Identity& user, Handles& handles) {
   if (!state_.sound()) return nullptr;
   std::vector<Shown> shown;
@@ -59,7 +68,7 @@ const Message* Notification::for_user(const Identity& user, Handles& handles) {
   }
   if (const auto made = editions_.find(edition); made != editions_.end()) return &made->second;
 
-  Changes changes{.point = point_};
+  Changes changes{.point = point_, .closed = closed_};
   if (!names_.names.empty()) changes.facts.names = {names_};
   for (size_t i = 0; i < items_.size(); i++) {
     const auto& [row, content] = items_[i];

@@ -23,6 +23,7 @@ class Notification {
 
   // `inodes` says whether the content of each changed. Sends at most `content_budget` of those.
   void fill(Names names, const absl::btree_map<Ino, bool>& inodes, uint64_t content_budget);
+  void add_closes(const absl::btree_map<Ino, Version>& closed);
   // For a user who may_hear() it. Null if the store is damaged.
   const Message* for_user(const Identity& user, Handles& handles);
 
@@ -42,6 +43,7 @@ class Notification {
   const LogPoint point_;
   absl::node_hash_map<Ino, std::optional<InodeRow>> folders_;  // it, and those above it
   Names names_;
+  std::vector<ClosedFile> closed_;
   std::vector<Item> items_;
   std::map<Edition, Message> editions_;
 };

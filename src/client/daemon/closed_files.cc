@@ -1,0 +1,91 @@
+#include "client/daemon/closed_files.h"
+
+#include <algorithm>
+
+#include "wire/protocol/steps.h"
+
+namespace ahead::client {
+namespace {
+
+// Each message costs the servers an entry in their log.
+constexpr std::chrono::milliseconds kTimeToGather(50);
+
+}  // namespace
+
+void ClosedFiles::add_writer(Ino file, std::optional<Version> made) {
+  File& known = files_[file];
+  known.writers++;
+  known.saved = std::max(known.saved, made);
+}
+
+void ClosedFiles::remove_writer(Ino file) {
+  if (--files_.at(file).writers > 0) return;
+  const File closed = files_.extract(file).mapped();
+  if (!closed.saved) return;
+  untold_[closed.is_by_job].push_back({file, *closed.saved});
+  if (untold_[0].size() + untold_[1].size() > 1) return;
+  timer_.expires_after(kTimeToGather);
+  timer_.async_wait([this](std::error_code cancelled) {
+    if (cancelled) return;
+    for (const bool are_by_jobs : {false, true})
+      tell_(std::exchange(untold_[are_by_jobs], {}), are_by_jobs);
+  });
+}
+
+std::vector<Ino> ClosedFiles::note_batch(const Batch& batch, bool is_of_job) {
+  std::vector<Ino> files;
+  for (StepReader reader(batch.steps); const Step* const step = reader.next();) {
+    const auto* const change = std::get_if<Mutation>(step);
+    if (change &&
+        (change->changes_bytes() || (change->verb == Verb::create && S_ISREG(change->mode))) &&
+        (is_of_job || files_.contains(change->ino)))
+      files.push_back(change->ino);
+  }
+  std::ranges::sort(files);
+  files.erase(std::ranges::unique(files).begin(), files.end());
+  for (const Ino file : files) {
+    add_writer(file);
+    if (!is_of_job) continue;
+    files_[file].is_by_job = true;
+    Job& job = jobs_[batch.stream];
+    if (job.written.insert(file).second) add_writer(file);
+    job.seem_closed.erase(file);
+  }
+  return files;
+}
+
+void ClosedFiles::note_verdict(const std::vector<Ino>& files, const Verdict* verdict) {
+  if (verdict && verdict->outcome == Verdict::Outcome::passed) {
+    for (const Inode& inode : verdict->inodes) {
+      if (!std::ranges::binary_search(files, inode.ino)) continue;
+      files_[inode.ino].saved =
+          inode.links > 0 ? std::optional(inode.content_version) : std::nullopt;
+    }
+  }
+  for (const Ino file : files) remove_writer(file);
+}
+
+void ClosedFiles::note_survey(StreamId stream, const OpenFiles& open) {
+  const auto found = jobs_.find(stream);
+  if (found == jobs_.end()) return;
+  Job& job = found->second;
+  const auto forget_open = [&] {
+    for (const Ino file : open.inos) job.seem_closed.erase(file);
+  };
+  forget_open();
+  if (open.is_saved_up_to_mark) {
+    for (const Ino file : std::exchange(job.seem_closed, {})) {
+      job.written.erase(file);
+      remove_writer(file);
+    }
+  }
+  if (open.is_mark) job.seem_closed = job.written, forget_open();
+}
+
+void ClosedFiles::end_job(StreamId stream) {
+  if (const auto ended = jobs_.extract(stream)) {
+    for (const Ino file : ended.mapped().written) remove_writer(file);
+  }
+}
+
+}  // namespace ahead::client

@@ -1,0 +1,53 @@
+// Finds out when a file's last writer on this client has closed it, with all its writes saved, and
+// tells the servers. That is what watchers hear as IN_CLOSE_WRITE, on which a hot folder takes the
+// file away. So the news may be late, or be lost with a connection, but is never early.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <asio/steady_timer.hpp>
+#include <functional>
+
+#include "wire/protocol/local.h"
+
+namespace ahead::client {
+
+// For the engine's thread.
+class ClosedFiles {
+ public:
+  // The kernel has told this machine's watchers itself, unless a job was among the writers.
+  using Tell = std::function<void(const std::vector<ClosedFile>&, bool are_by_jobs)>;
+
+  ClosedFiles(asio::io_context& io, Tell tell) : tell_(std::move(tell)), timer_(io) {}
+
+  // `made` is the content's version, if the writer's open has created or emptied the file.
+  void add_writer(Ino file, std::optional<Version> made = {});
+  void remove_writer(Ino file);
+
+  // A batch is a writer of the files that this returns, until its verdict. So is its job, until one
+  // of the last two calls shows otherwise.
+  std::vector<Ino> note_batch(const Batch& batch, bool is_of_job);
+  void note_verdict(const std::vector<Ino>& files, const Verdict* verdict);
+  void note_survey(StreamId stream, const OpenFiles& open);
+  void end_job(StreamId stream);
+
+ private:
+  struct File {
+    size_t writers = 0;
+    std::optional<Version> saved;
+    bool is_by_job = false;
+  };
+  struct Job {
+    absl::flat_hash_set<Ino> written;
+    absl::flat_hash_set<Ino> seem_closed;  // at its last mark, and not written since
+  };
+
+  const Tell tell_;
+  asio::steady_timer timer_;
+  absl::flat_hash_map<Ino, File> files_;
+  absl::flat_hash_map<StreamId, Job> jobs_;
+  std::vector<ClosedFile> untold_[2];  // by File::is_by_job
+};
+
+}  // namespace ahead::client
