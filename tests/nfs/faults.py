@@ -5,13 +5,12 @@ import time
 
 import pytest
 from harness import PYTHON, Lab, ahead, eventually, local
-from walk import ALICE, BOB, Gateway, Place
+from walk import ALICE, BOB, Gateway, Place, prepare_machine
 
 
 @pytest.fixture(scope="module", autouse=True)
 def machine():
-    local(f"useradd -u {ALICE} alice; useradd -u {BOB} bob; true", status=None)
-    local("mkdir -p /run/rpcbind; rpcinfo >/dev/null || { rpcbind; rpc.statd; }")
+    prepare_machine()
 
 
 @contextlib.contextmanager

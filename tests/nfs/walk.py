@@ -1,4 +1,5 @@
 """Linux's own NFS client and server around a gateway. It takes over the machine, so `./dev nfs` runs it in a guest."""
+import functools
 import os
 import signal
 import subprocess
@@ -61,10 +62,15 @@ class Place:
         return local(script, self.own, status)
 
 
-@pytest.fixture(scope="module")
-def gateway():
+@functools.cache
+def prepare_machine():
     local(f"""groupadd -g {TEAM} team; useradd -u {ALICE} -G team alice; useradd -u {BOB} -G team bob; useradd -u {EVE} eve
               mkdir -p /run/rpcbind; rpcbind; rpc.statd""")
+
+
+@pytest.fixture(scope="module")
+def gateway():
+    prepare_machine()
     with Lab(leases=True) as lab:
         started = Gateway(lab)
         started.start()
