@@ -341,6 +341,7 @@ class Planner {
     if (const int error = view_.get(mutation_.ino, Aspect::access, inode)) return error;
     if (mutation_.verb == Verb::lock) return may_lock(inode);
     if (in_snapshot(inode.ino)) return EROFS;
+    if (would_break_seal(inode, mutation_)) return EPERM;
     Touch& subject = touch(inode.ino, Role::subject);
     if (mutation_.changes_bytes()) return change_bytes(inode, subject);
     if (mutation_.verb == Verb::set_attributes) return set_attributes(inode, subject);

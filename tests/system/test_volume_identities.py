@@ -43,14 +43,11 @@ def test_a_silent_group_with_the_only_new_copy_of_a_volume_is_not_retired(lab, c
     assert "out of the cluster" not in removal.output and "Group 2" in ahead(f"group list {lab.folder}").output, removal.errors
 
 
-@pytest.mark.known_bug("known7", controls=["control"])
 @pytest.mark.unsanitized
 @pytest.mark.lab(settings=["threads = 1"], seconds=115)
 @trigger("rsync")
 def test_what_root_copies_into_a_volume_that_is_being_deleted_as_empty_is_kept_or_refused(lab, case):
-    """P232: "No file is deleted unasked". `rsync -a` gives the sealed root its source's mode, copies and exits with 0, and the
-    deletion without --destroy then removes it all. The seal is only a mode (tools/admin/volume_emptying.cc), and nothing looks
-    again."""
+    """`rsync -a` would give the sealed root the mode of its source. No file is deleted unasked."""
     root = lab.client("root", user="0:0")
     local("mkdir source; echo design >source/f", lab.scratch)
     lab.volume("create", "a")

@@ -126,7 +126,7 @@ std::string state_of(const Report* report, Position head) {
   if (!report->store_open) return "copying a store";
   if (!report->votes) return "waiting: it does not vote yet";
   return concat(report->leading ? "sequencer" : "follower", report->holds(head) ? "" : "; behind",
-                report->full ? "; disk nearly full" : "");
+                report->full || report->has_full_volume ? "; disk nearly full" : "");
 }
 
 // A server that votes may still be copying a store, or far behind. It is no spare until it could

@@ -12,13 +12,14 @@ namespace {
 
 using client::DirectLink;
 
-Status give_root(DirectLink& link, uint32_t uid, uint32_t mode) {
+Status give_root(DirectLink& link, uint32_t uid, uint32_t mode, Time atime) {
   link.add({.verb = Verb::set_attributes,
-            .flags = Mutation::kSetUid | Mutation::kSetMode,
+            .flags = kSetsSeal,
             .time = wall_time().count(),
             .ino = link.welcome().root.ino,
             .mode = mode,
-            .uid = uid});
+            .uid = uid,
+            .atime = atime});
   return link.save();
 }
 
@@ -103,10 +104,17 @@ Status close_empty_volume(const Arguments& arguments, const VolumeEntry& volume)
   const auto link = reach_as_administrator(arguments, volume.id);
   AHEAD_TRY(link);
   const Inode before = (*link)->welcome().root;
-  AHEAD_TRY(give_root(**link, 0, kSealedMode));
+  AHEAD_TRY(give_root(**link, 0, kSealedMode, kSealedAtime));
   Status is_empty = check_volume_is_empty(arguments, volume);
-  if (!is_empty) AHEAD_TRY(give_root(**link, before.uid, before.mode));
+  if (!is_empty) AHEAD_TRY(give_root(**link, before.uid, before.mode, before.atime));
   return is_empty;
+}
+
+Status loosen_seal(const Arguments& arguments, const VolumeEntry& volume) {
+  const auto link = reach_as_administrator(arguments, volume.id);
+  AHEAD_TRY(link);
+  if (!is_sealed((*link)->welcome().root)) return {};
+  return give_root(**link, 0, kSealedMode, wall_time().count());
 }
 
 Status empty_volume(const Arguments& arguments, const VolumeEntry& volume) {
@@ -114,7 +122,7 @@ Status empty_volume(const Arguments& arguments, const VolumeEntry& volume) {
   const auto link = reach_as_administrator(arguments, volume.id);
   AHEAD_TRY(link);
   if (!(*link)->welcome().root.is_folder()) return {};  // it is lost
-  AHEAD_TRY(give_root(**link, 0, kSealedMode));
+  AHEAD_TRY(give_root(**link, 0, kSealedMode, kSealedAtime));
   AHEAD_TRY(remove_snapshots(**link, root_of(volume.id)));
   Progress progress;
   progress.begin("deleting", {});

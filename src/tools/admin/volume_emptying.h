@@ -10,6 +10,8 @@ namespace ahead::tools {
 Status check_volume_is_empty(const Arguments& arguments, const VolumeEntry& volume);
 // The same, and no user can then add a file.
 Status close_empty_volume(const Arguments& arguments, const VolumeEntry& volume);
+// After a deletion that was given up: root can then give the volume's root a mode again.
+Status loosen_seal(const Arguments& arguments, const VolumeEntry& volume);
 // Shuts the users out, and removes its schedules, snapshots and files.
 Status empty_volume(const Arguments& arguments, const VolumeEntry& volume);
 

@@ -279,6 +279,7 @@ Status rename_volume(const Arguments& arguments) {
   Naming naming(arguments, **root, *volume);
   AHEAD_TRY(naming.begin(check));
   AHEAD_TRY(unfinished(naming.set_name(name)));
+  AHEAD_TRY(unfinished(loosen_seal(arguments, *volume)));
   AHEAD_TRY(unfinished(
       naming.end([&](VolumeEntry& entry) { entry.path.replace(0, volume->path.size(), path); })));
   std::cout << "Volume " << uint32_t(volume->id) << " is now /" << path << ".\n";
