@@ -54,10 +54,24 @@ def test_each_release_of_etcd_gets_the_flags_that_it_knows(lab, version, flag):
 
 
 @pytest.mark.lab(servers=3)
-@pytest.mark.parametrize("version", ["3.3.25", "3.7.0"])
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.20", "3.5.7", "3.7.0"])
 def test_an_etcd_that_is_too_old_or_too_new_is_refused_at_the_start(lab, version):
     for server in new_servers(lab, etcd_of_version(lab, version)):
         assert f"is etcd {version}" in server.finish(1).errors
+
+
+@pytest.mark.lab(servers=3)
+@pytest.mark.parametrize("earlier", ["3.5.16", "3.5.26"])
+def test_a_member_goes_to_etcd_3_6_only_from_a_release_that_has_saved_its_promotions(lab, earlier):
+    first, *_ = new_servers(lab, etcd_of_version(lab, earlier, "experimental-"))
+    eventually(lambda: "it is in the cluster" in first.errors), await_founding(lab)
+    first.process.terminate(), first.finish()
+    etcd_of_version(lab, "3.6.4")
+    again = lab.adopt(Job(with_names("server --config site/server-1/server.toml"), lab.scratch))
+    if earlier == "3.5.26":
+        eventually(lambda: "it is in the cluster" in again.errors)
+    else:
+        assert "3.5.26" in again.finish(1).errors
 
 
 def test_a_folder_that_has_been_through_windows_works_as_before(lab):

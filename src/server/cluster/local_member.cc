@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "server/cluster/etcd/output.h"
 #include "server/cluster/reconfiguration.h"
+#include "server/log/disk_room.h"
 
 namespace ahead::server::cluster {
 namespace {
@@ -53,6 +54,7 @@ Status LocalMember::check_etcd(const std::stop_token& stop) {
 
 Status LocalMember::run(std::stop_token stop) {
   if (context_.config.runs_member()) AHEAD_TRY(check_etcd(stop));
+  AHEAD_TRY(etcd::Process::check_upgrade(places_.member, release_));
   AHEAD_TRY(admit(stop));
   if (context_.config.runs_member()) {
     Status kept = keep_member(stop);
@@ -67,6 +69,9 @@ Status LocalMember::run(std::stop_token stop) {
     if (context_.peers.take_left_behind()) AHEAD_TRY(incarnation_.trust());
     AHEAD_TRY(start_voting(0, bool(control)));
     if (!control && !founding_) say(control.error().message);
+    if (!control) continue;
+    const auto status = context_.etcd.any([](auto& member) { return member.status(kCallTimeout); });
+    if (status) context_.etcd.set_bytes_used(status->db_size_in_use());
   }
   return {};
 }
@@ -319,6 +324,7 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
       log_error("its etcd member has hung");
       return {};
     }
+    if (!silences) AHEAD_TRY(etcd::Process::note_release(places_.member, release_));
     silences = overdue_starts_ = 0;
     had_member_ = true;
     report_crash();  // one that has been removed never answers again
@@ -368,7 +374,8 @@ void LocalMember::tend(const etcd::api::StatusResponse& status) {
   // turn.
   const auto turn = wall_time() / 5s;
   if (status.db_size() > kDefragmentAbove && status.db_size_in_use() < status.db_size() / 8 &&
-      turn % view.membership().next_id == view.self.id && others_work(view)) {
+      turn % view.membership().next_id == view.self.id && others_work(view) &&
+      DiskRoom::at(places_.member).for_compaction() > uint64_t(status.db_size_in_use())) {
     log_info("defragmenting its etcd member");
     std::ignore = context_.own_member().defragment(30s);
   }

@@ -31,6 +31,8 @@ using namespace std::chrono_literals;
 // all etcd's wake-ups. Nothing that a commit waits for is timed.
 constexpr unsigned long kTimerSlackNanoseconds = 1'000'000;
 
+constexpr char kReleaseEnding[] = "-release";  // of a file beside the member's folder
+
 Result<std::string> find_program(const std::string& name) {
   const char* path = name.find('/') == name.npos ? ::getenv("PATH") : nullptr;
   for (const auto folder : std::views::split(std::string_view(path ?: ""), ':')) {
@@ -107,7 +109,9 @@ bool has_file(const std::string& folder, std::string_view ending) {
 
 }  // namespace
 
-// Earlier ones have no learners. Later ones may keep their files otherwise, and we read those.
+// Before 3.4.21 and 3.5.5 a lone voter can lose confirmed writes. Before 3.4.22 a member cannot
+// join while a dead one's name does not resolve, and 3.5 speaks TLS 1.3 only from 3.5.8. Later ones
+// may keep their files otherwise, and we read those.
 Result<Release> Process::check_release(const std::string& program, const std::stop_token& stop) {
   const Error silent{EAGAIN, "`" + program + " --version` names no version of etcd"};
   const Fd output(::memfd_create("etcd-version", MFD_CLOEXEC));
@@ -126,11 +130,32 @@ Result<Release> Process::check_release(const std::string& program, const std::st
                   &patch) != 3)
     return silent;
   const std::string found = concat("'", program, "' is etcd ", major, ".", minor, ".", patch);
-  if (release < Release{3, 4} || release >= Release{3, 7})
-    return Error{EINVAL, found + ": install 3.4, 3.5 or 3.6, or set cluster.etcd_program"};
-  if (release >= Release{3, 5} && release < Release{3, 5, 3})
-    log_warning(found, ", which can lose writes when it is killed: upgrade it");
+  if (release < Release{3, 4, 22} || (release >= Release{3, 5} && release < Release{3, 5, 8}) ||
+      release >= Release{3, 7}) {
+    return Error{EINVAL, found +
+                             ": install 3.4.22 or a later 3.4, 3.5.8 or a later 3.5, or 3.6, or "
+                             "set cluster.etcd_program"};
+  }
   return release;
+}
+
+// Earlier ones may leave a promoted learner, or a removed member, in the list that 3.6 goes by.
+Status Process::check_upgrade(const std::string& folder, const Release& release) {
+  if (release < Release{3, 6} || !has_state(folder)) return {};
+  const auto text = read_file(folder + kReleaseEnding);
+  if (!text) return text.error().code == ENOENT ? Status{} : text.error();
+  Release last;
+  if (std::sscanf(text->c_str(), "%d.%d.%d", &last.major, &last.minor, &last.patch) == 3 &&
+      last >= Release{3, 5, 26})
+    return {};
+  return Error{EINVAL, concat("its member last ran etcd ", *text,
+                              ": run every server with 3.5.26 or a later 3.5 before 3.6")};
+}
+
+Status Process::note_release(const std::string& folder, const Release& release) {
+  const std::string text = concat(release.major, ".", release.minor, ".", release.patch);
+  const auto noted = read_file(folder + kReleaseEnding);
+  return noted && *noted == text ? Status{} : replace_file(folder + kReleaseEnding, text);
 }
 
 Result<std::unique_ptr<Process>> Process::start(const Options& options) {

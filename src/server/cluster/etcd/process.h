@@ -41,6 +41,9 @@ class Process {
   // EAGAIN if the program has not said, as on a machine that is short of threads. Any other error
   // means that no member can be run with it.
   static Result<Release> check_release(const std::string& program, const std::stop_token& stop);
+  // Fails if the member in `folder` may not go straight to `release` from the one last noted.
+  static Status check_upgrade(const std::string& folder, const Release& release);
+  static Status note_release(const std::string& folder, const Release& release);
 
   // The member is killed when the calling thread ends, however that happens.
   static Result<std::unique_ptr<Process>> start(const Options& options);
