@@ -53,18 +53,11 @@ class NameServers:
                 listener.sendto(query[:2] + struct.pack(">5H", 0x8180, 1, bool(answer), 0, 0) + query[12:end] + answer, asker)
 
 
-@pytest.mark.known_bug("review8", controls=["control"])
 @needs_root
 @pytest.mark.lab(servers=3, leases=False, seconds=150)
 @pytest.mark.parametrize("first_name_server", ["down", "control"])
 def test_a_client_finds_its_servers_again_though_look_ups_are_slow(lab, first_name_server):
-    """P15, P10, P274: a client dials afresh, and goes on once its servers are back.
-
-    The servers are listed by name, as in the installation guide. The first of two name servers is down, so each look-up succeeds
-    after 5 s. The servers are away for 80 s. The client never connects again, for as long as look-ups stay slow.
-
-    Each dial resolves its name anew (TlsConnection::dial), on Asio's one resolver thread, and is not cancelled. Link::search()
-    dials each server every 3 s. So the queue grows until every answer comes after its dial's 60 s are over."""
+    """The first of two name servers is down, so each look-up takes 5 s. The servers are away for 80 s."""
     names, client = NameServers(lab), lab.client("client", "60ms")
     client.daemon("stop")
     config = client.folder / "client.toml"
@@ -79,17 +72,11 @@ def test_a_client_finds_its_servers_again_though_look_ups_are_slow(lab, first_na
     writer.finish(timeout=25)
 
 
-@pytest.mark.known_bug("review9", controls=["control"])
 @needs_root
 @pytest.mark.lab(seconds=110)
 @pytest.mark.parametrize("first_name_server", ["down", "control"])
 def test_a_restarted_server_finds_its_peers_though_look_ups_are_slow(lab, first_name_server):
-    """P60, P58, P15: servers are restarted one at a time, and come back by themselves.
-
-    The cluster is made with names, as in the installation guide. The first of two name servers is down, so each look-up succeeds
-    after 5 s. A server that is restarted then, or has been silent for 4 s, never hears its peers again.
-
-    Peers::tick() hangs up after eight times `failure_timeout`, or 2.4 s, and the next dial resolves the name anew."""
+    """The first of two name servers is down, so each look-up takes 5 s, which is longer than a peer is dialled for."""
     names, site = NameServers(lab), lab.scratch / "site"
     prefix = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
     ahead("cluster", "init", site, *(f"fs{prefix.replace('.', '-')}-{number}.test:17440" for number in (1, 2, 3)))

@@ -68,12 +68,23 @@ void TlsConnection::dial(const std::string& address, Handlers handlers) {
   std::error_code is_a_name;
   const auto ip = asio::ip::make_address(parsed->host, is_a_name);
   if (!is_a_name) return connect({tcp::endpoint(ip, parsed->port)});
-  auto resolver = std::make_shared<tcp::resolver>(io_);
-  resolver->async_resolve(parsed->host, std::to_string(parsed->port),
-                          [self = shared_from_this(), resolver](auto error, const auto& found) {
-                            if (error) return self->fail(to_error(error));
-                            self->connect({found.begin(), found.end()});
-                          });
+  await_addresses(HostName::look_up(parsed->host), parsed->port);
+}
+
+// It polls, since the look-up's thread may outlive `io_`, and so must post nothing to it.
+void TlsConnection::await_addresses(const std::shared_ptr<const HostName>& host, uint16_t port) {
+  if (stage_ == Stage::closed) return;
+  const auto addresses = host->addresses();
+  if (!addresses) {
+    const auto timer = std::make_shared<asio::steady_timer>(io_, std::chrono::milliseconds(2));
+    return timer->async_wait([self = shared_from_this(), timer, host, port](std::error_code) {
+      self->await_addresses(host, port);
+    });
+  }
+  if (!*addresses) return fail(addresses->error());
+  std::vector<tcp::endpoint> endpoints;
+  for (const asio::ip::address& address : **addresses) endpoints.emplace_back(address, port);
+  connect(endpoints);
 }
 
 void TlsConnection::accept(Socket socket, std::string route, Acceptor on_accept, Offload offload) {

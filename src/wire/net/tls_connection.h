@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "wire/net/connection.h"
 #include "wire/net/frames.h"
+#include "wire/net/host_name.h"
 #include "wire/net/tls_session.h"
 
 namespace ahead::inline wire {
@@ -46,6 +47,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   using Step = void (TlsConnection::*)();
 
   void close_at(Clock::time_point deadline);
+  void await_addresses(const std::shared_ptr<const HostName>& host, uint16_t port);
   void connect(const std::vector<asio::ip::tcp::endpoint>& endpoints);
   void start_handshake();
   void handshake();
