@@ -104,9 +104,7 @@ void Description::release(Process& actor, Process& holder) {
   for (const bool is_flock : {false, true}) {
     if (!locks[is_flock].taken) continue;
     // The lock has protected what every earlier holder did to local files, not only the last.
-    const Antecedents past = released.antecedents();
-    actor.antecedents.learn(
-        {.effect = past.effect, .overtaken = past.overtaken, .streamed = past.streamed});
+    released.inform(actor);
     locks[is_flock].unlock = &record_change(actor,
                                             {.verb = Verb::lock,
                                              .flags = is_flock ? Mutation::kFlock : 0u,

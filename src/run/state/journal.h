@@ -93,7 +93,9 @@ class Journal {
   Position overtaken_by_saved() const { return std::min<Position>(last_overtaken, confirmed); }
   // A turn is a run of batches that can all be on their way at once. A barrier for an effect of the
   // present turn begins the next, which is sent a round trip later.
-  bool would_begin_turn(Position effect) const { return effect > turn_began_; }
+  bool would_begin_turn(Position effect) const {
+    return effect > std::max(turn_began_, passed.load());
+  }
   size_t waiting_turns() const;
   uint64_t turns() const { return turn_count_; }
 

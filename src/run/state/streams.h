@@ -33,6 +33,7 @@ class TroubledStreams {
   uint64_t bit_of(FileId id) REQUIRES_JOB_LOCK;
 
   EventCount drained;
+  uint64_t sure_bits;  // of the streams that have had output which took no checkpoint
 
  private:
   TroubledStream all_[kMaxTroubledStreams];

@@ -25,14 +25,14 @@ class WriterStamp {
   // does by itself where a guess carries the dependency, as for a change to the share.
   void inform(Process& observer) const REQUIRES_JOB_LOCK;
 
-  // Those of all who have affected the object.
-  Antecedents antecedents() const;
   Position at() const { return at_; }
   // Null once the effect is confirmed.
   Process* maker() const;
 
  private:
   Key key() const { return reinterpret_cast<Key>(this); }
+  // Those of all who have affected the object.
+  Antecedents antecedents() const;
   // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
   void expire_makers_checkpoint(const Process& observer) const REQUIRES_JOB_LOCK;
 

@@ -54,8 +54,22 @@ bool may_destroy(const SyscallArgs& call) {
   }
 }
 
-void spare_original(const SyscallArgs& call) {
+Streamed output_known_to_all() {
+  const Position last = std::max<Position>(job().copied.last_relayed, job().journal.last_in_flight);
+  return {std::min<Position>(last, job().journal.passed),
+          job().copied.relayed_bits | job().streams.sure_bits};
+}
+
+long spare_original(const SyscallArgs& call) {
+  const Streamed known = output_known_to_all();
+  const bool is_on_its_way = known.last > job().journal.released;
+  if ((is_on_its_way || job().streams.has_backlog()) && may_destroy(call)) {
+    if (is_on_its_way) AHEAD_PASS(wait_until_committed("output before a removal", known.last));
+    if (const JobLock lock; job().streams.has_backlog()) actor().antecedents.streamed.learn(known);
+    AHEAD_PASS(wait_until_streams_drained());
+  }
   if (job().copied.first_lost != 0 && may_destroy(call)) die(kRelayedOutputLost);
+  return 0;
 }
 
 }  // namespace ahead::run

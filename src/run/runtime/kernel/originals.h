@@ -9,8 +9,12 @@ namespace ahead::run {
 // Whether the call would remove, replace or overwrite a file.
 bool may_destroy(const SyscallArgs& call);
 
-// Before a call that is left to the kernel, with its real paths and descriptors. Ends the job if
-// such output has been lost, and the call may destroy.
-void spare_original(const SyscallArgs& call);
+// Before a call that is left to the kernel, with its real paths and descriptors. If it may destroy,
+// this waits for output_known_to_all(), and ends the job if relayed output has been lost.
+long spare_original(const SyscallArgs& call);
+
+// News of output that has been made can also travel through the kernel, or by an object that has
+// gone since, and neither has a stamp. So whoever destroys anything counts as having heard of it.
+Streamed output_known_to_all();
 
 }  // namespace ahead::run

@@ -366,10 +366,11 @@ ChildNews look_for_child_news() {
       news = me.last_exit.serial > me.last_other_news.serial ? me.last_exit : me.last_other_news;
       if (news.serial <= program().child_news_taken) return news = {}, 0;
       // The stamp also remembers exits that have been undone, whose output must hold nobody up.
-      // What this child wrote is learned as it is reaped.
       const Streamed streamed = actor().antecedents.streamed;
       if (!me.child_exits.observe(actor())) return need_checkpoint();
-      return actor().antecedents.streamed = streamed, 0L;
+      actor().antecedents.streamed = streamed;
+      if (const Process* child = job().processes.find(news.child)) child->life.inform(actor());
+      return 0;
     });
   });
   return news;

@@ -359,7 +359,7 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
 }
 
 long call_outside(const SyscallArgs& call) {
-  spare_original(call);
+  AHEAD_PASS(spare_original(call));
   // The signal that recalls shared memory would cut a blocked write short.
   if (program().shares_memory &&
       (call.number == SYS_write || call.number == SYS_writev || call.number == SYS_sendto))

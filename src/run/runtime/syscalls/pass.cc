@@ -307,7 +307,7 @@ long await_earlier_closes(int fd) {
 
 long call_at_offset(const SyscallArgs& call) {
   if (!program().is_threaded()) return call_on_files(call);
-  spare_original(call);
+  AHEAD_PASS(spare_original(call));
   block_signals();
   return call_now(call);
 }

@@ -164,12 +164,12 @@ long await_screen(int fd) {
 
 void follow_relayed_copy(const Mutation& mutation, const Plan& plan) {
   Antecedents& past = actor().antecedents;
-  // Nobody keeps track of who has heard of what is confirmed.
-  past.in_flight = std::max(past.in_flight,
-                            std::min<Position>(job().copied.last_relayed, job().journal.confirmed));
-  const uint64_t bits = job().copied.relayed_bits;
-  if (bits && past.in_flight && may_destroy_original(mutation, plan, past.in_flight))
-    past.streamed.learn({past.in_flight, bits});
+  const Streamed known = output_known_to_all();
+  past.in_flight = std::max(past.in_flight, known.last);
+  const uint64_t relayed = job().copied.relayed_bits;
+  if (relayed && past.in_flight && may_destroy_original(mutation, plan, past.in_flight))
+    past.streamed.learn({past.in_flight, relayed});
+  if (known.bits && may_destroy_original(mutation, plan, known.last)) past.streamed.learn(known);
 }
 
 }  // namespace ahead::run

@@ -233,7 +233,7 @@ long write_at(int fd, const Descriptor& file, std::span<const char> bytes, uint6
   DirectChange change;
   AHEAD_PASS(change.begin(file.id));
   if (!(file.flags() & O_APPEND))
-    spare_original(syscall_args(SYS_pwrite64, fd, bytes.data(), bytes.size(), offset));
+    AHEAD_PASS(spare_original(syscall_args(SYS_pwrite64, fd, bytes.data(), bytes.size(), offset)));
   return write_with_all_room(fd, bytes, static_cast<off_t>(offset),
                              file.flags() & O_APPEND ? RWF_APPEND : 0);
 }
@@ -449,7 +449,7 @@ long resize_local(int fd, const Descriptor& file, uint64_t size) {
   AHEAD_PASS(replace_stand_in(fd));
   DirectChange change;
   AHEAD_PASS(change.begin(file.id));
-  spare_original(syscall_args(SYS_ftruncate, fd, size));
+  AHEAD_PASS(spare_original(syscall_args(SYS_ftruncate, fd, size)));
   return sys(SYS_ftruncate, fd, size);
 }
 

@@ -128,7 +128,7 @@ class NameChanger {
 // Has the kernel change names. In the job's own folders held changes are not guesses, and could not
 // be rolled back if this one came between them and their making.
 long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) {
-  spare_original(call);
+  AHEAD_PASS(spare_original(call));
   DirectNameChange changes[2];
   AHEAD_CHECK(targets.size() <= std::size(changes));
   for (size_t i = 0; i < targets.size(); i++) AHEAD_PASS(changes[i].begin(*targets[i]));

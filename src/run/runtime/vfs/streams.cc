@@ -123,6 +123,7 @@ void note_in_flight(const Stream& stream, Sink& sink, uint64_t bytes) REQUIRES_J
   if (journal.last_in_flight < journal.last_boundary())
     sink.open_bytes = 0, job().copied.batches_in_step++;
   journal.last_in_flight = journal.tail();
+  job().streams.sure_bits |= sink.bit;
   sink.open_bytes += bytes;
   const bool has_buffer = S_ISFIFO(stream.type) || S_ISSOCK(stream.type);
   if (has_buffer && sink.open_bytes >= stream.buffer.capacity / 4)
