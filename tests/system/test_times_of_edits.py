@@ -95,15 +95,10 @@ def test_an_edit_that_is_swapped_in_late_is_newer_than_what_was_built_meanwhile(
     assert centre.run("make -s S=include/header; cat include/header object").output == "new\nnew\n"
 
 
-@pytest.mark.known_bug("user14", controls=["control"])
 @job_or_waiting
 def test_an_unchanged_folder_is_listed_in_the_same_order_each_time(lab, flags):
-    """P1, P104. No page of docs/ tells of it.
-
-    Local disk and the mount, on every client, list an unchanged folder in one order. Each job has an order of its own. So
-    `$(shell find rtl)` gives every run another order of compilation, in which another `define wins, a build that records its
-    command line is never up to date, and two archives of one tree differ. The order is that of a hash whose seed is drawn for
-    each job (run/supervisor/start/launch.cc:140)."""
+    """P1, P104. Or `$(shell find rtl)` would give every run another order of compilation, and two archives of one tree would
+    differ."""
     office = lab.client("office")
     office.plain(
         """mkdir rtl; for width in $(seq 12)

@@ -45,6 +45,9 @@ void renew(std::vector<Snapshot::Entry>& entries, const std::vector<char>& listi
   std::vector<const ListedName*> names;
   for (size_t at = 0; at < listing.size(); at += names.back()->bytes())
     names.push_back(reinterpret_cast<const ListedName*>(&listing[at]));
+  std::ranges::sort(names, {}, [](const ListedName* one) {
+    return std::pair(cookie_of(one->name(), kCookieSeed), one->name());
+  });
   if (entries.size() > 2 * names.size() + kVacanciesKept) entries.clear();
   std::unordered_map<std::string, size_t> places;
   for (size_t place = 0; place < entries.size(); place++) {

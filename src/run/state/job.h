@@ -115,7 +115,6 @@ struct Settings {
   bool checks_invariants;  // the dear ones, under --chaos: see supervisor/undo/invariants.h
   uint64_t index_bytes;
   LeaseReader lease_reader;  // 0 if the job may not use read leases
-  uint64_t cookie_seed;      // see runtime/vfs/listing.h
   uint64_t signal_mask;      // for the first program
   dev_t device;              // of the mount
   dev_t shown_device;        // of the first mount: `du -x` must not meet another after a restart

@@ -40,7 +40,7 @@ void hand_over(Description& description, Fd real) {
   ::fcntl(real.get(), F_SETFL, state.flags);
   // Only a folder takes this. One that is at its start keeps the mount's small offsets.
   if (description.on_mount != Ino::none && offset != 0)
-    ::ioctl(real.get(), kListByCookies, &job().settings.cookie_seed);
+    ::ioctl(real.get(), kListByCookies, &kCookieSeed);
   ::lseek(real.get(), is_at_end ? 0 : static_cast<off_t>(offset), is_at_end ? SEEK_END : SEEK_SET);
   const bool has_moved_locks =
       real && description.on_mount != Ino::none && move_locks_to_mount(description, real.get());

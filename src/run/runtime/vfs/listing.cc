@@ -83,7 +83,7 @@ class Builder {
 
   static void index(const ListedName& listed) {
     program().listing.count++;
-    entries().front() = {cookie_of(listed.name(), job().settings.cookie_seed), &listed};
+    entries().front() = {cookie_of(listed.name(), kCookieSeed), &listed};
   }
 
   size_t used_ = 0;
@@ -181,7 +181,14 @@ long try_to_list_local(int fd, Ino folder) {
 
 long finish_listing(Ino folder) {
   AHEAD_PASS(await_verdict());
-  std::ranges::sort(Builder::entries(), {}, &FolderEntry::cookie);
+  const std::span<FolderEntry> entries = Builder::entries();
+  std::ranges::sort(entries, {}, [](const FolderEntry& one) {
+    return std::pair(one.cookie, one.listed->name());
+  });
+  // Names can be made to collide, and all that share a cookie must fit into one buffer.
+  constexpr size_t kMostAlike = 8;
+  for (size_t i = kMostAlike; i < entries.size(); i++)
+    entries[i].cookie = std::max(entries[i].cookie, entries[i - kMostAlike].cookie + 1);
   program().listing.folder = folder;
   return 0;
 }

@@ -6,8 +6,8 @@
 namespace ahead::run {
 
 // Names are listed in the order of a hash, which serves as the offset. So an offset stays good
-// while names come and go, and needs no state behind it. The hash has a secret seed, and a reader
-// must still allow for two names that have the same.
+// while names come and go, and needs no state behind it. A reader
+// must allow for a few names that have the same.
 struct FolderEntry {
   uint64_t cookie;
   const ListedName* listed;

@@ -137,7 +137,6 @@ void fill_settings(const JobOptions& options, const JobClient& client, const Tem
   // a build, and 0.7 with patched code. See journal/interception.md.
   settings.patches_code = !std::getenv("AHEAD_NO_FAST_PATH");
   settings.shown_device = settings.device = client.mount.device;
-  std::ignore = ::getentropy(&settings.cookie_seed, sizeof settings.cookie_seed);
   std::memcpy(&settings.signal_mask, &mask, sizeof settings.signal_mask);
   temp.fill_settings(!client.welcome.cannot_fence);
   if (temp.place()) name_staging_folders(temp.place()->path);
