@@ -33,7 +33,8 @@ a compiler's read and its write, the object is stale on a local disk too.
   report leaves with the fetch, and the program waits for both. The mount guesses a folder's listing as it opens it.
 - **Renames.** Editors write a new file and rename it over the source. Only the rename is late, so it takes the
   batch's writes of that file with it. If the write was in an earlier batch that had itself waited over 250 ms, the rename touches the file.
-  That is the one case in which a time that was seen can change. We judged a needless rebuild better than a missed one.
+  That is the one case in which a time that was seen can change. We judged a needless rebuild better than a missed one, but
+  it [could cause a missed one too](bugs/a-late-rename-hid-an-edit.md).
 - **Folders.** We first meant to count every look at a folder. But each `cd`, and the start of each job, asks for its
   attributes, and would have rolled back a colleague who makes files there. Only a listing counts.
 - **Unrelated processes.** We first moved all of a stream's later changes along. The audit's bystander, which only looks

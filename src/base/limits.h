@@ -259,7 +259,6 @@ inline constexpr uint64_t kMaxRecordData = 64 * kKiB;
 inline constexpr uint64_t kProcessCost = 64 * kKiB;  // what the kernel spends on a small process
 inline constexpr uint64_t kAtomicWrite = 4 * kKiB;   // PIPE_BUF
 inline constexpr uint64_t kPipeBytes = 64 * kKiB;
-inline constexpr uint64_t kStretchedPipeBytes = 512 * kKiB;
 inline constexpr uint64_t kSocketPairBytes =
     256 * kKiB;  // each way; more than the kernel would take
 inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;  // a larger one is paged in by the mount
@@ -291,6 +290,7 @@ inline constexpr size_t kMaxTimers =
 inline constexpr size_t kMaxInterests = 256;  // of its pipes in epoll sets; further ones turn real
 inline constexpr uint32_t kMaxOwnLocks = 1024;  // that a job remembers; the server knows them all
 inline constexpr size_t kMaxBarriers = 8;  // batches that wait for local effects; then processes do
+inline constexpr size_t kMaxCarriedTimes = 256;            // after one rename: see vfs/late_times.h
 inline constexpr uint64_t kMaxGuessedOutput = 16 * kMiB;   // held for one pipe or socket
 inline constexpr uint64_t kMaxTerminalOutput = 4 * kMiB;   // held for one terminal
 inline constexpr size_t kMaxTroubledStreams = 64;          // remembered as slow or broken

@@ -61,6 +61,10 @@ struct Mutation {
     // A remove, or a rename within one folder, of the name of a volume's root. It is only for
     // servers' credentials, from version 10 on.
     kOfVolume = 1 << 29,
+    // A set_attributes that gives its file a new time of modification only if it is restamped. On a
+    // rename or link it says that the client sends those where they are due. An older server
+    // ignores it.
+    kCarriesTime = 1 << 30,
   };
 
   // A mode for Verb::lock, from version 9 on: the locks of the owner `length` in the same client's
@@ -96,6 +100,11 @@ struct Mutation {
   std::optional<ListKind> list_kind() const {
     if (verb != Verb::set_xattrs || !(has(kAccessList) || has(kDefaultList))) return std::nullopt;
     return has(kAccessList) ? ListKind::access : ListKind::defaults;
+  }
+  bool sets_mtime_to_now() const {
+    return changes_bytes() || (verb == Verb::create && S_ISREG(mode) && !has(kCopies)) ||
+           (verb == Verb::set_attributes && has(kSetMtime) &&
+            (has(kTimesAreNow) || has(kMtimeIsNow)));
   }
   bool sets_user_xattrs() const { return verb == Verb::set_xattrs && !list_kind(); }
   bool changes_bytes() const {

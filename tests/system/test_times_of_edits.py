@@ -14,16 +14,10 @@ for number in range(900):
     put(f"in/{number}", b"new\\n")"""
 
 
-@pytest.mark.known_bug("vfs4", controls=["control"])
 @pytest.mark.parametrize("case", ["progress", "control"])
 def test_one_program_that_writes_two_files_in_turn_leaves_the_second_newer(lab, case):
     """P1, P32: one thread writes an object and then edits its source, so the source is the newer. A colleague lists the objects
-    now and then.
-
-    If the program also overwrites a small file in place, some sources are older than their objects, for good. merge_write() in
-    state/merge.cc gives an earlier mutation of the batch the time of a later write. That time is past the stream's floor, so
-    BatchStamper::stamp() in sequencer/timestamps.cc drops the floor, and the mutations behind it keep times from before those
-    that were restamped."""
+    now and then, and the program also overwrites a small file, whose writes may be merged."""
     office, centre = lab.client("office", "60ms"), lab.client("centre")
     centre.run("mkdir in out; for number in {0..899}; do echo old >in/$number; done"), office.run("ls -lR >/dev/null")
     centre.start_plain("while true; do ls out; sleep 0.4; done >/dev/null")
@@ -32,15 +26,10 @@ def test_one_program_that_writes_two_files_in_turn_leaves_the_second_newer(lab, 
     assert centre.run("make -s -j3; grep -l old out/* || true").output.split() == []
 
 
-@pytest.mark.known_bug("vfs5", controls=["control"])
 @pytest.mark.parametrize("case", ["TMPDIR", "private", "control"])
 def test_a_temporary_source_that_is_edited_after_its_object_is_the_newer(lab, case):
     """P1, P104: one shell builds an object on the share from a source in $TMPDIR or a private folder, changes that source, and
-    runs `make`.
-
-    `make` says that the old object is up to date. A colleague's `ls -l` has had the object restamped (sequencer/timestamps.cc),
-    and only changes to the share follow a restamped one. Those to private files keep the time of their call
-    (vfs/local_content.cc). The control has no colleague."""
+    runs `make`. A colleague's `ls -l` has had the object restamped."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain(PROJECT), office.run("ls -l; cat * >/dev/null")
     folder, flags = (lab.scratch / "private", ["--private", lab.scratch / "private"]) if case == "private" else ("$TMPDIR", [])
@@ -53,15 +42,10 @@ def test_a_temporary_source_that_is_edited_after_its_object_is_the_newer(lab, ca
     assert job.finish().output == "new\n"
 
 
-@pytest.mark.known_bug("vfs9", controls=["control"])
 @pytest.mark.parametrize("case", ["a colleague looks", "control"])
 def test_a_rename_keeps_the_time_of_its_file(lab, case):
     """P1, P32, P53: the times that a program saw stay true, and `mv` changes none. One script builds a draft, edits the source,
-    and renames the draft.
-
-    If those were delayed and a colleague has looked at the target's name, the rename touches the file (BatchStamper::edit() in
-    sequencer/timestamps.cc). The object is then newer than the edit that came after its making, and `make` never builds it
-    again."""
+    and renames the draft. Those are delayed, and a colleague has looked at the target's name."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain(PROJECT), office.run("ls -l; cat * >/dev/null")
     job = behind_a_cut_link(
@@ -74,19 +58,36 @@ def test_a_rename_keeps_the_time_of_its_file(lab, case):
     assert (centre.plain("make -s; cat object").output, after) == ("new\n", before)
 
 
+def test_a_draft_that_is_renamed_late_stays_older_than_the_edit_that_followed_it(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain(PROJECT), office.run("ls -l; cat * >/dev/null")
+    job = behind_a_cut_link(office, "cp source draft; sleep 0.1; echo new >source; sleep 0.3; mv draft object")
+    centre.plain("ls -l object"), office.link("--heal"), job.finish()
+    assert centre.plain("make -s; cat object").output == "new\n"
+
+
+def test_a_source_that_is_overwritten_before_and_after_its_object_is_the_newer(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain(PROJECT), office.run("ls -l; cat * >/dev/null")
+    job = behind_a_cut_link(office, python_program(lab, """import os
+source, built = os.open("source", os.O_WRONLY), os.open("object", os.O_WRONLY)
+os.pwrite(source, b"mid", 0), os.pwrite(built, b"mid", 0), os.pwrite(source, b"new", 0)"""))
+    centre.plain("ls -l object"), office.link("--heal"), job.finish()
+    assert centre.plain("make -s; cat object").output == "new\n"
+
+
 SWAPS = {"a folder": "mkdir stage/new; echo new >stage/new/header; mv include stage/old; mv stage/new include",
          "a symlink": "echo new >stage/second; ln -sfn ../stage/second include/header",
+         "a folder, later": "mkdir stage/new; echo new >stage/new/header; sleep 0.3; mv include stage; mv stage/new include",
+         "a symlink, later": "echo new >stage/second; sleep 0.3; rm include/header; ln -s ../stage/second include/header",
+         "two drafts": "echo new >stage/header; echo >stage/other; sleep 0.3; mv stage/header stage/other include",
          "control": "echo new >stage/header; mv stage/header include/header"}
 
 
-@pytest.mark.known_bug("vfs6", controls=["control"])
 @pytest.mark.parametrize("swap", SWAPS)
 def test_an_edit_that_is_swapped_in_late_is_newer_than_what_was_built_meanwhile(lab, swap):
-    """P32: an edit that is saved late is newer than what was built from the old source.
-
-    Not if it is published by renaming its folder or by replacing a symlink, as generators and installers do.
-    BatchStamper::look_ahead() in sequencer/timestamps.cc restamps only the very inode that is renamed, so the header keeps its
-    first time. The control renames the file."""
+    """P32: so it is if it is published by renaming its folder or by replacing a symlink, as generators and installers do. The
+    control renames the file."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain(f"{PROJECT}; mkdir include stage; echo old >include/header"), office.run("ls -lR; cat include/header")
     job = behind_a_cut_link(office, SWAPS[swap])

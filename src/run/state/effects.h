@@ -65,6 +65,14 @@ struct Streamed {
   uint64_t bits = 0;  // of the streams: see TroubledStreams::bit_of()
 };
 
+struct Change;
+
+// A change that has set the time of a file on the share. Its record lasts while it is unconfirmed.
+struct TimedChange {
+  Position at = 0;
+  const Change* change = nullptr;
+};
+
 // The last events of several kinds in a process's causal past. Each matters only until it has been
 // confirmed. They pass from process to process as dependencies do, and but for `streamed` never
 // fall.
@@ -79,6 +87,7 @@ struct Antecedents {
     doubtful_name = std::max(doubtful_name, more.doubtful_name);
     local = std::max(local, more.local);
     stamp = std::max(stamp, more.stamp);
+    if (more.timed.at > timed.at) timed = more.timed;
     told = std::max(told, more.told);
     undated = std::max(undated, more.undated);
     undated_write = std::max(undated_write, more.undated_write);
@@ -107,6 +116,7 @@ struct Antecedents {
   // runtime/vfs/leased_reads.h.
   Position change = 0;  // to the share, even a foretold one, or anything that an outsider can see
   Position doubtful_name = 0;
+  TimedChange timed;  // see runtime/vfs/late_times.h
   Streamed streamed;
 };
 

@@ -55,6 +55,8 @@ bool merge_write(Process& actor, const Mutation& write, Description* through) {
   order_after(actor, effect_before(actor, write, {}));
   Change* last = companion(node->body.newest(), actor);
   if (!last || last->at != node->stamp.at()) return false;
+  // The sequencer moves times along in the batch's order, so the write must pass no other file's.
+  if (last->at < actor.antecedents.timed.at) return false;
   if (!extend(*last, *node, write, through) && (through || !replace(actor, *node, write)))
     return false;
   actor.effects++;

@@ -51,13 +51,14 @@ class Overlay {
     WriterStamp stamp;
     Position created_at = 0;  // if the job made it
     Position last_change = 0;
+    // When its times were first asked for after a change. For a private file, `last_change` then.
+    Position time_shown_at = 0;
     bool version_seen = false;  // since its last change
     bool is_announced = false;  // the job holds AdvisoryLock::written for it
 
     // The rest is for local files.
     Name* home = nullptr;  // the held name that it was last given, while that leads to it
     Position mode_changed_at = 0;
-    Position time_shown_at = 0;  // of a private file: `last_change` when it was last asked about
     // A folder in which all processes make files, as compilers do in $TMPDIR. It has no stamp,
     // which would cost each of them a checkpoint, and so whoever looks at it goes by its names'
     // stamps.

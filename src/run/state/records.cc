@@ -118,6 +118,11 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   order_after(actor, effect_before(actor, placed, plan));
   Change& change = append_with<Change>(actor, mutation);
   change.mutation.flags |= Mutation::kHasAuthor;
+  if (mutation.verb == Verb::rename || mutation.verb == Verb::link)
+    change.mutation.flags |= Mutation::kCarriesTime;
+  if (mutation.sets_mtime_to_now() ||
+      (mutation.verb == Verb::set_attributes && mutation.has(Mutation::kSetMtime)))
+    change.timed_before = std::exchange(actor.antecedents.timed, {change.at, &change});
   change.mutation.author = actor.pid;
   change.mutation.heard = actor.heard;
   actor.changed = std::max(actor.changed, mutation.time);

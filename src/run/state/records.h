@@ -73,10 +73,11 @@ struct Change : Writing {
 
   Mutation mutation;
   Plan plan;
-  Position overtakes;  // the last change to the guarded $TMPDIR that it follows from
-  bool is_guess;       // its process has a checkpoint to go back to, should the server refuse it
-  bool is_undated;     // it could not be rolled back for being late: see run/state/looks.h
-  bool is_saved;       // the server has committed it, and the overlay has let go of it
+  TimedChange timed_before;  // in its process's past
+  Position overtakes;        // the last change to the guarded $TMPDIR that it follows from
+  bool is_guess;    // its process has a checkpoint to go back to, should the server refuse it
+  bool is_undated;  // it could not be rolled back for being late: see run/state/looks.h
+  bool is_saved;    // the server has committed it, and the overlay has let go of it
 };
 
 // What a refusal of this mutation is remembered by. On its way back to the refused call a process

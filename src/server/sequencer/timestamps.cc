@@ -195,6 +195,10 @@ bool BatchStamper::was_read_by_predecessor_since(Time time, Ino ino) const {
   return !row || !is_private_to(all_.state_, *row, stream_);
 }
 
+bool BatchStamper::is_ahead(Time time) const {
+  return time > all_.now_ + setback_ + kFutureTolerance;
+}
+
 bool BatchStamper::publishes_late(const Mutation& mutation) const {
   if (mutation.verb == Verb::link)
     return was_read_since(mutation.time, mutation.folder, mutation.name);
@@ -208,7 +212,9 @@ bool BatchStamper::publishes_late(const Mutation& mutation) const {
 void BatchStamper::look_ahead(const Mutation& mutation, const StepReader& rest) {
   if (!all_.reads_ || std::exchange(looked_ahead_, true)) return;
   std::vector<std::tuple<Ino, std::string_view, Ino>> created;
+  Time least = INT64_MAX;
   const auto look_at = [&](const Mutation& next) {
+    if (next.verb != Verb::lock) least = std::min(least, next.time);
     if (next.verb == Verb::create) created.emplace_back(next.folder, next.name, next.ino);
     if (!publishes_late(next)) return;
     // It may be a name that the batch has made, so of many the latest are looked at first.
@@ -232,6 +238,8 @@ void BatchStamper::look_ahead(const Mutation& mutation, const StepReader& rest) 
     if (const auto* next = std::get_if<Mutation>(step)) look_at(*next);
   }
   published_late_.erase(Ino::none);
+  // Times need not rise within a batch: a write has that of the last one that was merged with it.
+  if (floor_ && least > floor_->last_given && !is_ahead(least)) floor_.reset();
 }
 
 bool BatchStamper::is_late(const Mutation& mutation, const Plan& plan) const {
@@ -252,11 +260,10 @@ Mutation BatchStamper::stamp(const Mutation& mutation, const Plan& plan) {
   Mutation stamped = mutation;
   proposed_ = mutation.time;
   if (!all_.reads_) return stamped;
-  publishes_late_ = publishes_late(mutation);
-  const bool is_ahead = mutation.time > all_.now_ + setback_ + kFutureTolerance;
-  if (floor_ && mutation.time > floor_->last_given && !is_ahead) floor_.reset();
-  if (floor_ && floor_->comes_before(mutation)) stamped.time = floor_->last_given + 1;
-  if (is_ahead || is_late(stamped, plan)) {
+  publishes_late_ = !mutation.has(Mutation::kCarriesTime) && publishes_late(mutation);
+  if (floor_ && mutation.time <= floor_->last_given && floor_->comes_before(mutation))
+    stamped.time = floor_->last_given + 1;
+  if (is_ahead(mutation.time) || is_late(stamped, plan)) {
     const Time earliest = floor_ ? floor_->last_given + 1 : 0;
     stamped.time = std::max(std::min(foretold_.value_or(all_.now_), all_.now_), earliest);
     if (foretold_ && is_late(stamped, plan)) stamped.time = std::max(all_.now_, earliest);
@@ -296,6 +303,9 @@ void BatchStamper::edit(InodeRow& row, const Touch& touch, const Mutation& stamp
   if (is_behind && !rewinds) applied.time = inode.ctime;
   fs::edit(inode, touch, applied);
   inode.version += stamped.time != proposed_ || rewinds != is_behind;
+  if (stamped.verb == Verb::set_attributes && stamped.has(Mutation::kCarriesTime) &&
+      stamped.time != proposed_)
+    inode.mtime = inode.ctime;
 
   if (inode.is_file() && inode.mtime == inode.ctime) {
     row.saved_late_at = stamped.time < all_.now_ - kOrdinaryDelay ? all_.now_ : 0;

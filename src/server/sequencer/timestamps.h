@@ -150,6 +150,7 @@ class BatchStamper {
                       bool with_passes = true) const;
   bool was_read_by_predecessor_since(Time time, Ino ino) const;
   bool stays_private(const InodeRow& row, const Touch& touch, const Mutation& mutation) const;
+  bool is_ahead(Time time) const;
   bool publishes_late(const Mutation& mutation) const;
   bool is_late(const Mutation& mutation, const Plan& plan) const;
 

@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include "run/runtime/vfs/copied_output.h"
+#include "run/runtime/vfs/late_times.h"
 
 namespace ahead::run {
 namespace {
@@ -231,6 +232,12 @@ bool LocalView::may_pass_backlog(const Mutation& mutation) const {
          !may_destroy_original(mutation, plan_, actor().antecedents.streamed.last);
 }
 
+bool LocalView::is_nameless(const Mutation& mutation) {
+  if (mutation.verb == Verb::create) return false;
+  const Overlay::Node* node = job().overlay.find(mutation.ino);
+  return (node ? node->now.links : file_of(mutation.ino).status.st_nlink) == 0;
+}
+
 long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk risk) {
   if (const long error = mutation ? -plan(*this, user, *mutation, plan_) : 0) {
     // Rights also hang on access lists and capabilities, and outside the job's own folders an
@@ -243,6 +250,8 @@ long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk ris
   if (mutation) follow_relayed_copy(*mutation, plan_);
   if (mutation) AHEAD_PASS(require_streams_drained());
   if (mutation && risk == Risk::none) AHEAD_PASS(await_kernels_stamps());
+  if (mutation && risk == Risk::none && mutation->sets_mtime_to_now() && !is_nameless(*mutation))
+    AHEAD_PASS(guess_no_restamp());
   const bool cannot_fail =
       risk == Risk::none || (risk == Risk::testable && actor().may_join_group());
   if (mutation && cannot_fail && !may_pass_backlog(*mutation)) AHEAD_PASS(check_streams());

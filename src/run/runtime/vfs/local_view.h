@@ -89,6 +89,7 @@ class LocalView final : public View {
   static long ask_kernel(File& file);
   long validate() REQUIRES_JOB_LOCK;
   File& file_of(Ino ino);
+  bool is_nameless(const Mutation& mutation) REQUIRES_JOB_LOCK;
   bool may_pass_backlog(const Mutation& mutation) const REQUIRES_JOB_LOCK;
   bool is_guarded(const File& subject) const;
   bool may_be_overtaken(const File& subject) const REQUIRES_JOB_LOCK;

@@ -4,6 +4,7 @@
 #include "run/runtime/kernel/exit_hold.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/effects.h"
+#include "run/runtime/vfs/late_times.h"
 #include "run/state/merge.h"
 
 namespace ahead::run {
@@ -214,6 +215,8 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
       if (job().overlay.is_mapped(touch.ino)) job().has_output_on_share = true;
     }
     if (group && job().settings.user.may_choose_group(*group)) give_to_group(mutation, *group);
+    if (planned.sets_name) carry_published_times(mutation.folder, mutation.name);
+    if (planned.sets_to_name) carry_published_times(mutation.to_folder, mutation.to_name);
     actor().depend_through(job().journal.tail());
     return 0;
   });
