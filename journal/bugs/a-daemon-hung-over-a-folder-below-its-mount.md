@@ -9,8 +9,9 @@ why. Killing it leaves a dead mount, and the gate's below that.
 **Cause.** Its first thread was seen waiting in `fuse_get_req`, before any worker had started. From reading, `Mount::start` uses a path in the folder
 between mounting and serving.
 
-**Fix.** None yet. Refuse a `folder` or `credentials` below `mount`, after following symlinks. The credentials are read at each connection, so they
-should hang it too.
+**Fix.** The daemon refuses to start if its folder or its credentials lie inside its mount, by any symlink.
+
+**Cost.** None.
 
 **Test.** `test_a_daemon_whose_folder_is_below_its_mount_starts_or_says_why_not` in `tests/system/test_clients_paths.py`.
 

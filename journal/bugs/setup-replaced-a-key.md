@@ -9,6 +9,8 @@ and overwrites `credentials`. The guide has had them delete the only other copy 
 **Cause.** Read. `Kit::put_in` in `src/tools/admin/setup_commands.cc` looks at the credentials only if the settings are there, and otherwise takes
 them for an interrupted run's.
 
-**Fix.** None yet. Refuse if any file of the credentials is there and differs from the one to be written. An interrupted run leaves only equal ones.
+**Fix.** It refuses if another key is there, whether or not the settings are. An interrupted run leaves only the same key.
+
+**Cost.** None.
 
 **Test.** `test_setup_keeps_a_key_whose_settings_have_another_name` in `tests/system/test_clients_paths.py`.

@@ -9,6 +9,9 @@ with 0, but the old settings stay. The guide's `&& rm -r` then removes the edite
 
 **Cause.** Read. `Kit::put_in` in `src/tools/admin/setup_commands.cc` compares only the certificate.
 
-**Fix.** None yet. If the settings differ, or the folder holds anything that is not copied, say so and fail.
+**Fix.** It fails if the settings in place differ, and names that file, so the guide's `&& rm -r` keeps the edited ones. Further files in the folder
+are still not copied.
+
+**Cost.** None.
 
 **Test.** `test_setup_does_not_succeed_without_the_settings_that_it_was_given` in `tests/system/test_clients_paths.py`.

@@ -9,6 +9,8 @@ an outage. It is the very path that the daemon logs as its mount.
 **Cause.** Read. `choose_mount` in `src/tools/admin/client_commands.cc` resolves the path only by its text, so as not to touch the mount. `ahead top`
 shares it.
 
-**Fix.** None yet. Follow symlinks one name at a time, and stop as soon as the path is within a mount of ours.
+**Fix.** Symlinks are followed one at a time until the path comes to a mount of ours, which is still never touched, since it may hang.
+
+**Cost.** None.
 
 **Test.** `test_status_finds_the_mount_in_a_home_that_is_a_symlink` in `tests/system/test_clients_paths.py`.

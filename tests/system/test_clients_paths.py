@@ -17,7 +17,6 @@ def set_up(lab, name, status=0):
     return local(f"HOME=$PWD PATH=$PWD/bin {BIN}/ahead setup {name}", lab.scratch, status)
 
 
-@pytest.mark.known_bug("setup5", controls=("client.toml",))
 @pytest.mark.parametrize("settings", ["first-site.toml", "client.toml"])
 def test_setup_keeps_a_key_whose_settings_have_another_name(lab, settings):
     key, place = (issue(lab, "first") / "credentials/key.pem").read_text(), lab.scratch / ".config/ahead"
@@ -28,7 +27,6 @@ def test_setup_keeps_a_key_whose_settings_have_another_name(lab, settings):
     assert is_kept
 
 
-@pytest.mark.known_bug("setup6", controls=("first-run",))
 @pytest.mark.parametrize("run", ["second-run", "first-run"])
 def test_setup_does_not_succeed_without_the_settings_that_it_was_given(lab, run):
     config = issue(lab, "ann") / "client.toml"
@@ -40,7 +38,6 @@ def test_setup_does_not_succeed_without_the_settings_that_it_was_given(lab, run)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="its mounts must go with a namespace")
-@pytest.mark.known_bug("setup7", controls=("beside",))
 @pytest.mark.parametrize("folder", ["~/share/.cache", "~/.cache"], ids=["below", "beside"])
 def test_a_daemon_whose_folder_is_below_its_mount_starts_or_says_why_not(lab, folder):
     config = issue(lab, "ann") / "client.toml"
@@ -50,7 +47,6 @@ def test_a_daemon_whose_folder_is_below_its_mount_starts_or_says_why_not(lab, fo
     eventually(lambda: "mounted at" in daemon.errors or is_below and daemon.process.poll() == 1, 15 if is_below else 60)
 
 
-@pytest.mark.known_bug("setup8", controls=("direct",))
 @pytest.mark.parametrize("way", ["symlink", "direct"])
 def test_status_finds_the_mount_in_a_home_that_is_a_symlink(lab, way):
     ann, home = lab.client("ann"), lab.scratch / "home"

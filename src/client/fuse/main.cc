@@ -11,9 +11,16 @@
 #include "client/fuse/mount_point.h"
 #include "client/fuse/shared_host.h"
 #include "client/fuse/sync_helper.h"
+#include "wire/local/mount_table.h"
 
 namespace ahead::client::mount {
 namespace {
+
+// The daemon would wait for its own mount.
+Status check_is_outside_mount(const std::string& path, const std::string& point) {
+  if (!is_within(resolved_up_to_a_share(path), resolved_up_to_a_share(point))) return {};
+  return Error{EINVAL, path + " must not lie inside the mount, " + point};
+}
 
 Status run(const Arguments& arguments) {
   auto config = ClientConfig::load(arguments.text("--config"));
@@ -22,6 +29,8 @@ Status run(const Arguments& arguments) {
   config->read_only |= arguments.has("--read-only");
   allow_many_descriptors();
   signal(SIGPIPE, SIG_IGN);
+  AHEAD_TRY(check_is_outside_mount(config->folder, config->mount));
+  AHEAD_TRY(check_is_outside_mount(config->credentials, config->mount));
   AHEAD_TRY(prepare_mount_point(config->mount));
 
   // While there is no mount, these signals may simply kill us. The threads that start meanwhile

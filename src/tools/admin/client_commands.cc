@@ -21,9 +21,8 @@ using namespace std::chrono_literals;
 
 // Without a look at the mount itself, which waits for as long as the servers do.
 Result<MountEntry> choose_mount(const Arguments& arguments) {
-  std::error_code ignored;
-  const auto here = std::filesystem::current_path(ignored);
-  auto mount = find_mount((here / arguments.text("PATH")).lexically_normal());
+  auto mount =
+      find_mount(resolved_up_to_a_share(arguments.has("PATH") ? arguments.text("PATH") : "."));
   if (mount || arguments.has("PATH")) return mount;
   auto mounts = list_mounts();
   AHEAD_TRY(mounts);

@@ -55,11 +55,21 @@ struct Kit {
 
   // The settings come last, and so show that an earlier run has finished.
   Status put_in(const std::string& place) const {
+    const Error is_anothers{EEXIST,
+                            place + " is set up with other credentials, and was left as it is"};
+    const auto present = Credentials::load(place + "/credentials");
+    const bool has_ours = present && present->certificate == credentials.certificate;
     if (exists(settings_in(place))) {
-      const auto present = Credentials::load(place + "/credentials");
-      if (present && present->certificate == credentials.certificate) return {};
-      return Error{EEXIST, place + " is set up with other credentials, and was left as it is"};
+      if (!has_ours) return is_anothers;
+      const auto in_force = read_file(settings_in(place));
+      AHEAD_TRY(in_force);
+      if (*in_force == settings) return {};
+      return Error{EEXIST, settings_in(place) +
+                               " has other settings, and was left as it is: edit that file"};
     }
+    const auto key = read_file(concat(place, "/credentials/", Credentials::kKeyFile));
+    if (!key && key.error().code != ENOENT) return key.error();
+    if (key && *key != credentials.key && !has_ours) return is_anothers;
     AHEAD_TRY(check_has_no_data(place));
     AHEAD_TRY(make_folder(place));
     AHEAD_TRY(credentials.save(place + "/credentials"));

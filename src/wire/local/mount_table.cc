@@ -5,6 +5,8 @@
 #include <sys/wait.h>
 
 #include <cstdio>
+#include <deque>
+#include <filesystem>
 #include <map>
 
 #include "base/fd.h"
@@ -72,6 +74,28 @@ Result<std::vector<MountEntry>> list_mounts() {
   auto mounts = list_mounts_and_parts();
   if (mounts) std::erase_if(*mounts, [](const MountEntry& mount) { return mount.root != "/"; });
   return mounts;
+}
+
+std::string resolved_up_to_a_share(const std::string& path) {
+  namespace stdfs = std::filesystem;
+  std::error_code ignored;
+  stdfs::path done = "/";
+  std::deque<stdfs::path> rest;
+  const auto go_on_with = [&](const stdfs::path& way) {
+    rest.insert(rest.begin(), way.begin(), way.end());
+  };
+  go_on_with(stdfs::absolute(path, ignored));
+  for (int links = 0; !rest.empty();) {
+    const stdfs::path next = (done / rest.front()).lexically_normal();
+    rest.pop_front();
+    const stdfs::path target = find_mount(next) ? "" : stdfs::read_symlink(next, ignored);
+    if (target.empty() || ++links > kMaxSymlinks) {
+      done = next;
+    } else {
+      go_on_with(target);
+    }
+  }
+  return done;
 }
 
 Result<MountEntry> find_mount(const std::string& path) {

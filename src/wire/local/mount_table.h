@@ -34,6 +34,9 @@ inline constexpr char kGatewayMountType[] = "fuse.aheadfs-gateway";
 inline constexpr char kAnyMountType[] = "";
 Result<std::vector<MountEntry>> list_mounts_of_type(std::string_view type);
 
+// Makes `path` absolute, and follows its symlinks until it comes to an AheadFS mount.
+std::string resolved_up_to_a_share(const std::string& path);
+
 // `path` is absolute and has no symlinks.
 Result<MountEntry> find_mount(const std::string& path);
 
