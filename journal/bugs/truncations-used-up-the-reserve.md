@@ -1,0 +1,17 @@
+# Truncations use up the reserve, and end the server
+
+Bug: disk1
+Found by: a tester of full, slow and failing disks
+
+**How it showed.** A server refuses writes with `ENOSPC`, and its volume has a snapshot. A user shortens files, or punches holes that are not whole blocks.
+Each call takes room, none is refused, and the server ends with "No space left on device". The test starts with 24 MiB left, to be quick.
+In a cluster all three disks fall in step. A reserve of 1 GiB would take about 35,000 such truncations.
+
+**Cause.** Read, not confirmed. `Transaction::takes_room` says no for every `resize`, and for a `zero` of a block's length or more. But a block that is cut
+is stored anew, whole once an eighth has gone (`patch_for`), and the snapshot keeps the old one. By reading, `chmod -R`, `touch` and `rm` under a
+snapshot add rows of history without a bound too.
+
+**Fix.** None yet. On a full disk refuse a `resize` or `zero` that makes a new block, at least below half of the reserve. Below that, take only what frees room.
+
+**Test.** `test_shortening_files_does_not_end_a_nearly_full_server`, in
+`tests/system/test_disk_reserve.py`.
