@@ -15,8 +15,8 @@ LIMIT = 300
 @pytest.mark.lab(leases=False)  # A leased read needs no checkpoint.
 @pytest.mark.parametrize("way", ["ahead", "wait"])
 def test_a_job_leaves_its_users_other_programs_some_processes_during_a_pause(lab, way):
-    """The cap counts only bytes. A loop that has one child at a time leaves a checkpoint and a relay for each turn, until the user
-    can start nothing else."""
+    """The cap counts only bytes. A loop that has one child at a time leaves a checkpoint and a relay for each turn, until the
+    user can start nothing else."""
     lab.client("centre", user="0:0").plain("echo one >header")
     user = Login(lab.shared_host("farm", rtt="20ms"), 2_000_000 + 2 * os.getpid() + (way == "wait"))
     user.run("ls; cat header")

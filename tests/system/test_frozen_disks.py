@@ -37,19 +37,23 @@ def test_a_volume_stays_usable_if_it_moves_to_a_group_with_one_hung_disk(lab, fa
 @pytest.mark.lab(servers=3)
 @pytest.mark.parametrize("fault", ["hung_disk", "paused"])
 def test_a_follower_whose_disk_hangs_is_no_spare(lab, fault):
-    """While nobody writes, it has applied all that there is, and its member still names a leader. So it is counted, and an operator
-    who then stops another server stops the share."""
+    """While nobody writes, it has applied all that there is, and its member still names a leader. So it is counted, and an
+    operator who then stops another server stops the share."""
     disks = OwnDisks(lab, dict.fromkeys((1, 2), 600), "ext4")
     await_spare(lab.folder, 1)
-    follower = 1 if lab.leader() != 1 else 2
+
+    def follower():
+        return 1 if lab.leader() != 1 else 2
 
     def has_spare():
         return "1 more may fail" in ahead("cluster", "status", lab.folder, status=None)
     if fault == "paused":
-        lab.server(follower, "pause")
-        time.sleep(15)
+        lab.server(follower(), "pause")
+        time.sleep(10)
         assert not within(3, has_spare)
         return
-    with disks.hung(follower):
-        time.sleep(15)
-        assert not within(3, has_spare)
+    for _ in range(4):  # A chance election makes an entry, and so shows it to be behind.
+        await_spare(lab.folder, 1)
+        with disks.hung(follower()):
+            time.sleep(10)
+            assert not within(3, has_spare)

@@ -22,8 +22,8 @@ except OSError:
 @pytest.mark.known_bug("disk8", controls=("ahead", "plain_over_quota"))
 @pytest.mark.parametrize("way", ["plain", "wait", "ahead", "plain_over_quota"])
 def test_a_script_stops_at_an_echo_for_which_the_share_has_no_room(lab, way):
-    """The write returns at once, however long the share has been full, and a shell ignores the error of `close`. So the script goes
-    on, and puts an empty file in the place of a saved one. Only near a quota does a write wait for its verdict."""
+    """The write returns at once, however long the share has been full, and a shell ignores the error of `close`. So the script
+    goes on, and puts an empty file in the place of a saved one. Only near a quota does a write wait for its verdict."""
     disks = OwnDisks(lab, {1: 400})
     ann = lab.client("ann")
     ann.plain("echo one >results; touch draft; seq 10000 >large")
