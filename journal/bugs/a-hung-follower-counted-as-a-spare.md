@@ -13,3 +13,5 @@ nothing. It also said so 5 s after a sequencer had resigned for its hung disk. L
 
 **Test.** `test_a_follower_whose_disk_hangs_is_no_spare`, in
 `tests/system/test_frozen_disks.py`.
+
+**Wrong guesses.** With a single freeze the test passed once in five runs under load, for a reason that was not traced. It now freezes up to four times.

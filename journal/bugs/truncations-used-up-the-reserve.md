@@ -5,7 +5,9 @@ Found by: a tester of full, slow and failing disks
 
 **How it showed.** A server refuses writes with `ENOSPC`, and its volume has a snapshot. A user shortens files, or punches holes that are not whole blocks.
 Each call takes room, none is refused, and the server ends with "No space left on device". The test starts with 24 MiB left, to be quick.
-In a cluster all three disks fall in step. A reserve of 1 GiB would take about 35,000 such truncations.
+Three servers with their whole reserve of 150 MiB all ended over one job's 12,000 truncations, and at both later starts: the share stays down
+until somebody makes room by hand. That happened once with a snapshot and once without, since no sweep came in time.
+A reserve of 1 GiB would take about 35,000 such truncations.
 
 **Cause.** Read, not confirmed. `Transaction::takes_room` says no for every `resize`, and for a `zero` of a block's length or more. But a block that is cut
 is stored anew, whole once an eighth has gone (`patch_for`), and the snapshot keeps the old one. By reading, `chmod -R`, `touch` and `rm` under a
