@@ -1,4 +1,5 @@
 """Thousands of one job's processes wait at its cap."""
+import os
 import subprocess
 import time
 from pathlib import Path
@@ -8,7 +9,8 @@ import pytest
 CROWD = 3000
 
 
-@pytest.mark.known_bug("disk11", controls=("4GiB",), race=True)
+@pytest.mark.known_bug("disk11", controls=("4GiB",))
+@pytest.mark.skipif(not os.environ.get("AHEAD_ALONE"), reason="it starves every other test: run it by itself, with AHEAD_ALONE=1")
 @pytest.mark.lab(leases=False)  # A leased read needs no checkpoint.
 @pytest.mark.parametrize("cap", ["16MiB", "4GiB"])
 def test_a_crowd_at_the_cap_waits_without_spinning(lab, cap):
