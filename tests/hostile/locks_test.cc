@@ -153,5 +153,34 @@ TEST_P(LocksOfOthers, ADeadClientsLockLapsesWhileAnotherUserFencesStreams) {
   EXPECT_LT(waited, 10) << "beside " << fences << " fences";
 }
 
+// Eve hints at the closing of more files than one user has room for. In the control, of 100.
+TEST_P(LocksOfOthers, AKeptLockIsRecalledWhateverAnotherUserHints) {
+  Lab lab;
+  const auto ann = lab.session("ann", "1001:1001"), bob = lab.session("bob", "1002:1002"),
+             eve = lab.session("eve", "1003:1003");
+  const Ino database = ann->create(Ino::root, "database", S_IFREG | 0666);
+  const Ino own = eve->create(Ino::root, "own", S_IFDIR | 0700);
+  std::vector<Step> hints;
+  for (int part = 0; part < (triggers() ? 164 : 1); part++) {
+    std::vector<Step> steps;
+    for (int index = 0; index < 100; index++) {
+      const Mutation creation = new_file(*eve, own, "");
+      Mutation hint = lock_on(creation.ino, F_RDLCK, 1, 0, 3 * kSecond);
+      hint.flags = Mutation::kOnlyTests | Mutation::kClosing;
+      steps.insert(steps.end(), {creation, lock_on(creation.ino, F_RDLCK, 1)});
+      hints.emplace_back(hint);
+    }
+    ASSERT_EQ(eve->run(steps), 0);
+  }
+  ASSERT_EQ(ann->run({lock_on(database, F_WRLCK, kKeeper)}), 0);
+  ASSERT_EQ(eve->run(hints), 0);
+
+  EXPECT_EQ(bob->run({lock_on(database, F_WRLCK, 1)}), kSkipped);
+  EXPECT_TRUE(bob->judgement().deferred) << "bob is refused for a lock that no program holds";
+  bob->send(Request{1, TestLock{database, {.owner = 1, .exclusive = true}}});
+  const std::optional<ToClient> early = bob->receive(500ms);
+  EXPECT_EQ(early ? std::get<Reply>(*early).error : 0, 0) << "F_GETLK fails";
+}
+
 }  // namespace
 }  // namespace ahead::hostile

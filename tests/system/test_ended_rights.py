@@ -108,16 +108,11 @@ def test_a_local_user_of_a_shared_host_loses_a_group_that_they_have_left(lab, ro
         lab.launcher = []
 
 
-@pytest.mark.known_bug("rights12", controls=["control"])
 @needs_root
 @pytest.mark.lab(settings=['directory_refresh = "400ms"'], leases=False)
 @pytest.mark.parametrize("is_volume", [True, False], ids=["volume", "control"])
 def test_a_job_is_rolled_back_if_it_judged_a_folder_above_its_volume_by_old_groups(lab, directory, is_volume):  # noqa: F811
-    """P91, P1, P3. The user leaves a group while their link is cut. Their job then asks whether it may write to a folder of
-    that group which lies above its volume, and logs the answer there. The old answer is confirmed, saved and shown.
-
-    Territory::is_right_about_the_way() confirms such a guess from the folder's ghost, and never looks at Batch::doubted_groups,
-    as Transaction::holds() does."""
+    """The user leaves a group while their link is cut, and their job then asks whether it may write to that group's folder."""
     owner = lab.client("owner", user="0:0")
     owner.plain(f"mkdir -m 775 teams; chgrp {PROJECT} teams")
     lab.volume("create", "teams/chip") if is_volume else owner.plain("mkdir -m 777 teams/chip")

@@ -22,46 +22,58 @@ bool is_same_owner(const Lock& a, const Lock& b) {
 
 }  // namespace
 
-LockTurns::Turns* LockTurns::turns_for(Ino file) {
-  return files_.size() < kMaxFilesWithLockTurns || files_.contains(file) ? &files_[file] : nullptr;
+size_t LockTurns::files_of(uint32_t uid) const {
+  const auto count = counts_.find(uid);
+  return count == counts_.end() ? 0 : count->second;
 }
 
-void LockTurns::note_waiter(Ino file, const Lock& wanted) {
-  Turns* const turns = turns_for(file);
-  if (!turns) return;
-  for (Waiter& waiter : turns->waiters) {
+bool LockTurns::has_room(uint32_t uid, Ino file) const {
+  return files_of(uid) < kMaxFilesWithLockTurns || files_.contains(file);
+}
+
+LockTurns::Turns& LockTurns::turns_for(uint32_t uid, Ino file) {
+  const auto [found, is_new] = files_.try_emplace(file, Turns{.payer = uid});
+  counts_[uid] += is_new;
+  return found->second;
+}
+
+void LockTurns::note_waiter(Turns& turns, const Lock& wanted) const {
+  for (Waiter& waiter : turns.waiters) {
     if (!is_same_owner(waiter.wanted, wanted)) continue;
     waiter.wanted = wanted;
     waiter.last_asked = now_;
     return;
   }
-  if (turns->waiters.size() < kMaxLockTurnsOfFile) turns->waiters.push_back({wanted, now_, now_});
+  if (turns.waiters.size() < kMaxLockTurnsOfFile) turns.waiters.push_back({wanted, now_, now_});
 }
 
-bool LockTurns::recall(Ino file) {
-  Turns* const turns = turns_for(file);
-  if (!turns) return false;
-  if (std::exchange(turns->contended_until, now_ + kRestAfterRecall) <= now_)
-    turns->recalled_at = now_;
-  return now_ < turns->recalled_at + kLongestRecall;
+bool LockTurns::recall(uint32_t uid, Ino file) {
+  Turns& turns = turns_for(uid, file);
+  if (std::exchange(turns.contended_until, now_ + kRestAfterRecall) <= now_)
+    turns.recalled_at = now_;
+  return now_ < turns.recalled_at + kLongestRecall;
 }
 
-bool LockTurns::may_be_kept(Ino file) const {
+bool LockTurns::may_be_kept(uint32_t uid, Ino file) const {
   const auto found = files_.find(file);
-  if (found == files_.end()) return files_.size() < kMaxFilesWithLockTurns / 2;
+  if (found == files_.end()) return files_of(uid) < kMaxFilesWithLockTurns / 2;
   return found->second.waiters.empty() && found->second.contended_until <= now_;
 }
 
-int LockTurns::refuse(const Mutation& request, const Lock& wanted, const Lock& held) {
+int LockTurns::refuse(uint32_t uid, const Mutation& request, const Lock& wanted, const Lock& held) {
   if (is_kept(wanted)) return EAGAIN;  // two keepers must not wait for each other
-  if (is_kept(held) && recall(request.ino)) {
+  if (is_kept(held) && recall(uid, request.ino)) {
     const bool is_silent = now_ > files_.at(request.ino).recalled_at + kLongestDeferralForKeeper;
     return is_silent && request.has(kAsksAgainForKeeper) ? kKeeperIsSilent : LongWrites::kDeferred;
   }
-  if (request.has(Mutation::kWaits)) return note_waiter(request.ino, wanted), EAGAIN;
+  if (request.has(Mutation::kWaits)) {
+    if (has_room(uid, request.ino)) note_waiter(turns_for(uid, request.ino), wanted);
+    return EAGAIN;
+  }
   const auto found = files_.find(request.ino);
   if (found == files_.end() || held.stream == wanted.stream) return EAGAIN;
-  auto& [waiters, closing_until, deferred_until, recalled_at, contended_until] = found->second;
+  auto& [waiters, closing_until, deferred_until, recalled_at, contended_until, payer] =
+      found->second;
   const auto closing = closing_until.find(held.stream);
   if (closing == closing_until.end() || closing->second <= now_) return EAGAIN;
   if (deferred_until.size() >= kMaxLockTurnsOfFile && !deferred_until.contains(wanted.stream))
@@ -84,16 +96,16 @@ bool LockTurns::is_anothers_turn(const Mutation& request, const Lock& wanted,
     if (waiter.last_asked - waiter.since < kWaitThatEarnsATurn ||
         !find_conflict({waiter.wanted}, wanted) || find_conflict(locks, waiter.wanted))
       continue;
-    note_waiter(request.ino, wanted);
+    note_waiter(found->second, wanted);
     return true;
   }
   return false;
 }
 
-void LockTurns::note_closing(Ino file, StreamId holder, Time within) {
-  Turns* const turns = turns_for(file);
-  if (turns && turns->closing_until.size() < kMaxLockTurnsOfFile)
-    turns->closing_until[holder] = now_ + std::clamp<Time>(within, 0, kLongestClose);
+void LockTurns::note_closing(uint32_t uid, Ino file, StreamId holder, Time within) {
+  if (!has_room(uid, file)) return;
+  if (Turns& turns = turns_for(uid, file); turns.closing_until.size() < kMaxLockTurnsOfFile)
+    turns.closing_until[holder] = now_ + std::clamp<Time>(within, 0, kLongestClose);
 }
 
 // A waiter keeps its place until then, since the batch that took the lock may not have passed.
@@ -109,12 +121,15 @@ void LockTurns::tick(Time now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kSecond / 10;
   absl::erase_if(files_, [&](auto& file) {
-    auto& [waiters, closing_until, deferred_until, recalled_at, contended_until] = file.second;
+    auto& [waiters, closing_until, deferred_until, recalled_at, contended_until, payer] =
+        file.second;
     std::erase_if(waiters,
                   [&](const Waiter& one) { return now - one.last_asked > kPatienceForWaiter; });
     absl::erase_if(closing_until, [&](const auto& one) { return one.second <= now; });
     if (closing_until.empty()) deferred_until.clear();
-    return waiters.empty() && closing_until.empty() && contended_until <= now;
+    const bool is_over = waiters.empty() && closing_until.empty() && contended_until <= now;
+    if (is_over) counts_[payer]--;
+    return is_over;
   });
 }
 

@@ -12,6 +12,9 @@
 //
 // One who meets a kept lock is deferred likewise. That recalls the lock: its keeper has to renew it
 // several times a second, and is refused for as long as others have lately wanted the file.
+//
+// A file here is charged to the `uid` that brought it. One who has too many gets no turns or kept
+// locks on further files. A recall needs no room, since it decides an answer.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,14 +26,14 @@ namespace ahead::server {
 class LockTurns {
  public:
   // `held` is in the way of `wanted`. Returns EAGAIN or LongWrites::kDeferred.
-  int refuse(const Mutation& request, const Lock& wanted, const Lock& held);
+  int refuse(uint32_t uid, const Mutation& request, const Lock& wanted, const Lock& held);
   // A kept lock is in the way. False once its keeper should long have given it back.
-  bool recall(Ino file);
-  bool may_be_kept(Ino file) const;
+  bool recall(uint32_t uid, Ino file);
+  bool may_be_kept(uint32_t uid, Ino file) const;
   // Nothing in `locks` is in the way. If this is true, the request is refused all the same.
   bool is_anothers_turn(const Mutation& request, const Lock& wanted,
                         const std::vector<Lock>& locks);
-  void note_closing(Ino file, StreamId holder, Time within);
+  void note_closing(uint32_t uid, Ino file, StreamId holder, Time within);
   void note_unlock(Ino file, const Lock& range);
   void tick(Time now);
 
@@ -44,13 +47,17 @@ class LockTurns {
     absl::flat_hash_map<StreamId, Time> closing_until;
     absl::flat_hash_map<StreamId, Time> deferred_until;  // however many closes follow
     Time recalled_at = 0, contended_until = 0;
+    uint32_t payer = 0;
   };
 
-  Turns* turns_for(Ino file);
-  void note_waiter(Ino file, const Lock& wanted);
+  size_t files_of(uint32_t uid) const;
+  bool has_room(uint32_t uid, Ino file) const;
+  Turns& turns_for(uint32_t uid, Ino file);
+  void note_waiter(Turns& turns, const Lock& wanted) const;
 
   Time now_ = 0, next_sweep_ = 0;
   absl::flat_hash_map<Ino, Turns> files_;
+  absl::flat_hash_map<uint32_t, size_t> counts_;  // of those, by payer
 };
 
 }  // namespace ahead::server

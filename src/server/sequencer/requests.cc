@@ -175,7 +175,9 @@ Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& te
   if (held) state_.charge(held->locks.size() / kItemsScannedPerWork);
   if (conflict && is_kept(*conflict)) {
     sessions_.fence_if_shut_out(test.ino, conflict->stream);
-    return {.id = id, .error = lock_turns_.recall(test.ino) ? LongWrites::kDeferred : ENOLCK};
+    return {
+        .id = id,
+        .error = lock_turns_.recall(caller.user.uid, test.ino) ? LongWrites::kDeferred : ENOLCK};
   }
   if (conflict && keeps_file_to_its_machine(*conflict)) {
     const StreamRow* const holder = state_.find(stream_key(conflict->stream));

@@ -13,15 +13,6 @@
 #include "wire/protocol/xattrs.h"
 
 namespace ahead::server {
-namespace {
-
-bool doubts(const Batch& batch, uint32_t group) {
-  const std::vector<uint32_t>& doubted = batch.doubted_groups;
-  return !doubted.empty() &&
-         (doubted.back() == Batch::kEveryGroup || std::ranges::binary_search(doubted, group));
-}
-
-}  // namespace
 
 void begin_grace(StateCache& state, InodeRow& row) {
   row.kept_since = state.open_position();
@@ -71,7 +62,8 @@ bool Transaction::run(Territory& territory, bool foreign_are_checked) {
     last_step = index;
     if (const auto* guess = std::get_if<Guess>(&*step)) {
       guesses_++;
-      if (const auto owner = territory.owner_of(*guess, user_); owner != Territory::Owner::here) {
+      if (const auto owner = territory.owner_of(*guess, batch_, user_);
+          owner != Territory::Owner::here) {
         foreign_guesses_ += owner == Territory::Owner::elsewhere;
         if (foreign_guesses_ > 0 && !foreign_are_checked) return true;
         continue;
@@ -385,12 +377,13 @@ int Transaction::lock(const Mutation& mutation) {
     unlock(locks, wanted);
     lock_turns_.note_unlock(mutation.ino, wanted);
   } else if (mutation.has(Mutation::kClosing)) {
-    if (held_before) lock_turns_.note_closing(mutation.ino, batch_.stream, Time(mutation.length));
+    if (held_before)
+      lock_turns_.note_closing(user_.uid, mutation.ino, batch_.stream, Time(mutation.length));
   } else if (const std::optional<Lock> held = find_conflict(locks, wanted)) {
     obstacle_ = {mutation.ino, held->stream};
-    return lock_turns_.refuse(mutation, wanted, *held);
+    return lock_turns_.refuse(user_.uid, mutation, wanted, *held);
   } else if (lock_turns_.is_anothers_turn(mutation, wanted, locks) ||
-             (is_kept(wanted) && !lock_turns_.may_be_kept(mutation.ino))) {
+             (is_kept(wanted) && !lock_turns_.may_be_kept(user_.uid, mutation.ino))) {
     return EAGAIN;
   } else if (!mutation.has(Mutation::kOnlyTests)) {
     add_lock(locks, wanted);

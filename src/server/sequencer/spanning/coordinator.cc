@@ -112,7 +112,8 @@ void Coordinator::split(const Caller& caller, const Batch& batch, Time time_of_d
        const Step* const step = index < kMaxBatchSteps ? reader.next() : nullptr; index++) {
     const auto* const guess = std::get_if<Guess>(step);
     mutates |= !guess;
-    if (!guess || territory_.owner_of(*guess, caller.user) != Territory::Owner::elsewhere) continue;
+    if (!guess || territory_.owner_of(*guess, batch, caller.user) != Territory::Owner::elsewhere)
+      continue;
     Gathered& gathered = by_volume[volume_of(*guess)];
     gathered.writer.add(*guess);
     gathered.part.steps.push_back(index);

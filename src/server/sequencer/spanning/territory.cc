@@ -4,6 +4,12 @@
 
 namespace ahead::server {
 
+bool doubts(const Batch& batch, uint32_t group) {
+  const std::vector<uint32_t>& doubted = batch.doubted_groups;
+  return !doubted.empty() &&
+         (doubted.back() == Batch::kEveryGroup || std::ranges::binary_search(doubted, group));
+}
+
 bool Territory::is_another(VolumeId volume) {
   if (volume_ != VolumeId::root) return volume != volume_ && uint32_t(volume) < kMaxVolumes;
   const VolumeTable* const table = state_.find(volume_table_key());
@@ -11,14 +17,16 @@ bool Territory::is_another(VolumeId volume) {
 }
 
 // A guess about a volume that does not exist is simply wrong.
-Territory::Owner Territory::owner_of_foreign(const Guess& guess, const Identity& user) {
+Territory::Owner Territory::owner_of_foreign(const Guess& guess, const Batch& batch,
+                                             const Identity& user) {
   if (!is_another(volume_of(guess))) return Owner::here;
-  return volume_ != VolumeId::root && is_right_about_the_way(guess, user) ? Owner::confirmed
-                                                                          : Owner::elsewhere;
+  return volume_ != VolumeId::root && is_right_about_the_way(guess, batch, user) ? Owner::confirmed
+                                                                                 : Owner::elsewhere;
 }
 
 // In any doubt the folder's own volume is asked, which also knows how to correct a wrong guess.
-bool Territory::is_right_about_the_way(const Guess& guess, const Identity& user) {
+bool Territory::is_right_about_the_way(const Guess& guess, const Batch& batch,
+                                       const Identity& user) {
   if (above_.empty()) {
     const InodeRow* row = state_.find(root_of(volume_));
     while (row && row->inode.ino != Ino::root && (row = state_.find(row->inode.parent)))
@@ -33,7 +41,8 @@ bool Territory::is_right_about_the_way(const Guess& guess, const Identity& user)
       if (passage_through(user, ghost) != Passage::listable) return false;
       continue;
     }
-    if (guess.aspect == Aspect::access) return is_right(guess, user, ghost);
+    if (guess.aspect == Aspect::access)
+      return is_right(guess, user, ghost) && !doubts(batch, folder.gid);
     if (guess.aspect != Aspect::name || guess.name.size() > kMaxName || !may(user, X_OK, ghost))
       return false;
     if (guess.name == "..") return Ino{guess.value} == folder.parent;

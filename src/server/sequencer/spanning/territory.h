@@ -4,6 +4,9 @@
 
 namespace ahead::server {
 
+// Whether the client may have judged by another membership of that group than its user now has.
+bool doubts(const Batch& batch, uint32_t group);
+
 // Says which guesses this volume's sequencer judges by itself.
 //
 // Nearly every batch starts with a path, and every path starts in the root volume. If that volume
@@ -23,16 +26,16 @@ class Territory {
   VolumeId volume() const { return volume_; }
   // Whether it is not this one, and may exist.
   bool is_another(VolumeId volume);
-  Owner owner_of(const Guess& guess, const Identity& user) {
-    return volume_of(guess) == volume_ ? Owner::here : owner_of_foreign(guess, user);
+  Owner owner_of(const Guess& guess, const Batch& batch, const Identity& user) {
+    return volume_of(guess) == volume_ ? Owner::here : owner_of_foreign(guess, batch, user);
   }
 
   // The folders above the volume's root have been replaced.
   void forget_the_way() { above_.clear(); }
 
  private:
-  Owner owner_of_foreign(const Guess& guess, const Identity& user);
-  bool is_right_about_the_way(const Guess& guess, const Identity& user);
+  Owner owner_of_foreign(const Guess& guess, const Batch& batch, const Identity& user);
+  bool is_right_about_the_way(const Guess& guess, const Batch& batch, const Identity& user);
 
   StateCache& state_;
   const VolumeId volume_;
