@@ -13,8 +13,12 @@ until it is revoked. But once it is, all of these wait out `patience` and get `E
 `nobody`. `Tls::renewed` in `src/wire/net/tls.cc` signs a proxy for that same identity. If the new certificate does not allow it, it silently keeps
 the old one.
 
-**Fix.** None yet. When the host's certificate changes, work each user's identity out again, and replace the client of anybody whose identity differs.
-Never fall back to a certificate that a valid one has replaced, and log a renewal that is not used.
+**Fix.** The host looks at the times of its credentials at each call that names no open file, and reads them every five seconds. A user who is somebody
+else under new ones gets a new client. The old one is given the new identity's proxy, and stops when it is welcomed so. Changing the uid of a running
+client was ruled out: its inode numbers and streams are leased to the old one.
+
+**Cost.** Two `stat` calls for each such call on a shared host. That user's open files and jobs fail. The new client starts with an empty cache in
+`replacements/`, since the old one still has its folder, and the next daemon removes that, with any notes of its jobs and locks. The spool stays in place.
 
 **Test.** `test_a_hosts_renewed_credentials_decide_whom_it_acts_for_from_its_next_connection` in `tests/system/test_reissued_credentials.py`.
 

@@ -11,6 +11,7 @@ certificate, which is root on the share, is admitted again. From reading, `resto
 `servers-ca.pem`, so `revocations_to_repeat` takes the backup for another authority's. `start_client` in `src/client/fuse/shared_host.cc` also
 compares that file's bytes, so it should ignore such renewed credentials.
 
-**Fix.** None yet. Hash the certificate after parsing it and writing it out again, which keeps the fingerprints of today's backups.
+**Fix.** The certificate is parsed and written out again before it is hashed, which keeps the fingerprints of sound backups. Credentials lose their
+carriage returns as they are loaded, for the shared host's comparison. A backup that was made with such credentials before keeps its wrong fingerprint.
 
 **Test.** `test_a_restore_revokes_a_removed_server_whatever_line_ends_the_backups_credentials_had` in `tests/system/test_reissued_credentials.py`.

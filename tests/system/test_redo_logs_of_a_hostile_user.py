@@ -80,3 +80,10 @@ def test_the_child_that_goes_to_a_tmpdir_is_wholly_its_users_and_holds_up_nobody
     finally:
         os.kill(child, signal.SIGKILL)
     eventually(lambda: eve.plain(f"readlink {link}", status=None).status == 0)
+
+
+def test_a_users_subordinate_uids_cannot_have_the_gate_start_children_without_end(host):  # noqa: F811
+    link = link_to(host, host.lab.scratch / "none")
+    visits = local(f"for uid in $(seq 200000 200069); do setpriv --reuid=$uid --regid=$uid --clear-groups "
+                   f"readlink -v {link} || :; done", timeout=200)
+    assert (visits.errors.count("No such file"), visits.errors.count("Permission denied")) == (64, 6)

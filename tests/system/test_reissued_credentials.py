@@ -6,6 +6,7 @@ import pytest
 from cluster_rig import data, spare_host
 from harness import ahead, local
 from test_operating import copy_of_the_clusters_folder
+from test_shared_host import Login
 
 pytestmark = [pytest.mark.lab(leases=False), pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")]
 ALICE, BOB, NOBODY = 4201, 4202, 65534
@@ -20,7 +21,6 @@ def put_in_place(lab, host):
     shutil.copytree(lab.scratch / "farm/credentials", host.folder / "credentials", dirs_exist_ok=True)
 
 
-@pytest.mark.known_bug("setup1", controls=("restarted",))
 @pytest.mark.parametrize("options, uid, expected, restarts", [
     pytest.param(f"--users {ALICE}", 0, NOBODY, False, id="without-root"),
     pytest.param(f"--users {BOB} --root", ALICE, NOBODY, False, id="without-a-user"),
@@ -36,6 +36,8 @@ def test_a_hosts_renewed_credentials_decide_whom_it_acts_for_from_its_next_conne
     if restarts:
         host.daemon("stop"), host.daemon("start")
     assert uid_on_the_share(host, uid) == expected
+    user = Login(host, uid)
+    assert user.plain("seq 3 >file; sync file; sync -f .; ahead run -- sh -c 'echo 4 >>file'; cat file").output == "1\n2\n3\n4\n"
 
 
 @pytest.mark.parametrize("users", ["", ALICE], ids=["empty", "listed"])
@@ -48,7 +50,6 @@ def test_an_empty_list_of_users_does_not_let_a_host_act_for_everybody(lab, users
         assert uid_on_the_share(host, BOB) == NOBODY
 
 
-@pytest.mark.known_bug("setup3", controls=("unix",))
 @pytest.mark.parametrize("line_end", ["\r\n", "\n"], ids=["windows", "unix"])
 def test_a_restore_revokes_a_removed_server_whatever_line_ends_the_backups_credentials_had(lab, line_end):
     offline = copy_of_the_clusters_folder(lab)

@@ -37,7 +37,7 @@ void JobServer::repeat_verdict(const JobPtr& job, Batch batch) {
 void JobServer::handle(const JobPtr& job, OutdatedInodes outdated) {
   if (outdated.inos.empty()) return;
   for (const Ino ino : outdated.inos) engine_.cache().index().forget_inode(ino);
-  const Charge charged = charge(job, outdated.inos.size() * sizeof(Inode));
+  const Charge charged = charge(job, kKiB + outdated.inos.size() * sizeof(Inode));
   engine_.fetcher().fetch({.question = FetchInodes{std::move(outdated.inos)}, .lane = Lane::bulk},
                           [charged](Fetcher::Outcome&) {});
 }

@@ -156,6 +156,13 @@ void Gate::admit(fuse_req_t request, fuse_ino_t node) {
                   : LocalUser{caller.uid}});
 }
 
+// Only for a user who has a client, or each of one user's subordinate uids would get a child.
+Status Gate::begin(Party& party, const TempErrand& errand) {
+  const Result<Client*> client = find_client_(errand.seen.user);
+  AHEAD_TRY(client);
+  return *client ? party.runner.begin(errand) : Error{EBUSY};
+}
+
 void Gate::advance(Party& party) {
   const auto take_next = [&] {
     Visitor next = std::move(party.waiting.front());
@@ -180,7 +187,7 @@ void Gate::advance(Party& party) {
                             device_};
     if (!is_shared_) {
       go_on(std::move(next), run_errand(errand, {}));
-    } else if (const Status begun = party.runner.begin(errand)) {
+    } else if (const Status begun = begin(party, errand)) {
       party.served = std::move(next);
     } else {
       return go_on(std::move(next), begun.error());

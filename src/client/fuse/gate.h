@@ -66,6 +66,7 @@ class Gate {
   bool await_events() const;
   void look_up(fuse_req_t request, fuse_ino_t folder, const char* name);
   void admit(fuse_req_t request, fuse_ino_t node);
+  Status begin(Party& party, const TempErrand& errand);
   void advance(Party& party);
   void go_on(Visitor visitor, const Result<TempSight>& sight);
   // The link's text, or nothing if the visitor has to go on waiting.

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include <asio/steady_timer.hpp>
+#include <filesystem>
 
 #include "base/durable.h"
 #include "base/log.h"
@@ -23,7 +24,8 @@ using Socket = asio::local::stream_protocol::socket;
 
 constexpr int kHandleUserShift = 44;
 constexpr auto kPause = 10ms;  // between looks at a client that is starting
-constexpr auto kBetweenLookUps = 1s;
+constexpr auto kBetweenLookUps = 1s, kBetweenRenewals = 5s;
+constexpr char kReplacements[] = "/replacements";  // the folders of users' later clients
 constexpr char kOfficeSocketName[] = "office";
 
 // The folder's own path may be longer than a socket's address.
@@ -111,8 +113,18 @@ void follow_account(const std::weak_ptr<Tls>& client, const Credentials& host,
   }
 }
 
-Result<std::unique_ptr<Client>> start_client(ClientConfig config, Credentials host,
-                                             const LocalUser& caller) {
+Time changed_at(const std::string& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) < 0
+             ? 0
+             : status.st_ctim.tv_sec * kSecond + status.st_ctim.tv_nsec;
+}
+
+}  // namespace
+
+Result<SharedHost::Started> SharedHost::start_client(ClientConfig config, Credentials host,
+                                                     const LocalUser& caller,
+                                                     const std::string& folder) {
   const uid_t uid = caller.uid;
   const Result<Account> account = uid == 0 ? Account{} : look_up_account(uid);
   if (!account) AHEAD_TRY(take_place_without_account(uid));
@@ -130,13 +142,43 @@ Result<std::unique_ptr<Client>> start_client(ClientConfig config, Credentials ho
                                            config.credentials, user, bool(account))))
     return Error{EAGAIN, "no thread can be started"};
   config.guest = {uid, *tls};
-  config.folder = folder_of(config, uid);
+  config.folder = folder;
   config.cache_bytes = config.user_cache_bytes;
   AHEAD_TRY(make_passable_folder(config.folder));
-  return Client::start(config);
+  Started started{*tls};
+  AHEAD_TRY(assign(started.client, Client::start(config)));
+  return started;
 }
 
-}  // namespace
+void SharedHost::follow_renewal() {
+  const Time changed =
+      std::max(changed_at(config_.credentials + "/" + Credentials::kCertificateFile),
+               changed_at(config_.credentials + "/" + Credentials::kKeyFile));
+  if (changed == credentials_changed_) return;
+  const std::lock_guard lock(mutex_);
+  if (credentials_changed_.exchange(changed) == changed) return;
+  const Credentials host = credentials_ = newest_of(credentials_, config_.credentials);
+  const auto holder = host.holder();
+  if (!holder) return;
+  for (auto& [uid, user] : users_) {
+    const uint32_t acts_as = holder->host->may_act_as(uid) ? uid : kNobody.uid;
+    if (!user.tls || user.tls->self().user.uid == acts_as) continue;
+    // The client stops for good once it is welcomed as somebody else.
+    const auto proxy = issue_proxy(host, {acts_as, kNobody.gid});
+    if (!proxy || !user.tls->replace_proxy(*proxy)) continue;
+    log_warning("under the new credentials uid ", uid, " is ", acts_as,
+                " on the share, so its open files and jobs fail");
+    replaced_.push_back(std::exchange(user, {}));
+    replacements_[uid]++;
+  }
+}
+
+// For users who only go on with what they have open.
+void SharedHost::keep_following_renewals() {
+  credentials_changed_ = -1;  // a file can change twice within a tick of its clock
+  follow_renewal();
+  after(io_.get_executor(), kBetweenRenewals, [this] { keep_following_renewals(); });
+}
 
 SharedHost::SharedHost(const ClientConfig& config, const Credentials& credentials)
     : config_(config), credentials_(credentials) {}
@@ -153,7 +195,10 @@ Result<std::unique_ptr<SharedHost>> SharedHost::start(const ClientConfig& config
     const auto keep_running = asio::make_work_guard(io);
     io.run();
   });
-  AHEAD_TRY(assign(host->roots_client_, start_client(host->config_, credentials, {})));
+  auto roots = start_client(host->config_, credentials, {}, folder_of(config, 0));
+  AHEAD_TRY(roots);
+  host->roots_client_ = std::move(roots->client);
+  host->users_[0].tls = roots->tls;
   return host;
 }
 
@@ -175,6 +220,10 @@ Status SharedHost::open_folder() {
   if (::flock(folder_.get(), LOCK_EX | LOCK_NB) < 0)
     return Error{EBUSY, "another client is using " + config_.folder};
   AHEAD_TRY(make_passable_folder(config_.folder));
+  std::error_code error;
+  std::filesystem::remove_all(config_.folder + kReplacements, error);
+  if (error) return system_error(config_.folder + kReplacements, error);
+  AHEAD_TRY(make_passable_folder(config_.folder + kReplacements));
   return make_passable_folder(config_.folder + "/users");
 }
 
@@ -194,6 +243,7 @@ Status SharedHost::serve(MountState& own, const std::string& path) {
   mount_path_ = path;
   own.host = this;
   arrived_ = {&own};
+  asio::post(io_, [this] { keep_following_renewals(); });
   if (MountState::is_exported) return {};  // a job could name any inode: see HostPolicy::is_gateway
   AHEAD_TRY(listen_at(job_acceptor_, address_in(folder_, kSocketName), 0666));
   asio::post(io_, [this] { accept_jobs(); });
@@ -206,13 +256,15 @@ std::vector<MountState*> SharedHost::users() const {
 }
 
 Result<MountState*> SharedHost::find(const fuse_ctx& caller, uint64_t handle) {
+  if (handle == 0) follow_renewal();
   {
     const std::shared_lock lock(mutex_);
     if (handle != 0) return arrived_.at(handle >> kHandleUserShift);
     if (caller.uid == 0) {
       const auto is_its_own = [&](MountState* one) { return one->self_access.is(caller.pid); };
       const auto own = std::ranges::find_if(arrived_, is_its_own);
-      return own == arrived_.end() ? arrived_.front() : *own;
+      if (own != arrived_.end()) return *own;
+      if (!replacements_.contains(0)) return arrived_.front();
     }
     const auto user = users_.find(caller.uid);
     if (user != users_.end() && user->second.mount) return user->second.mount.get();
@@ -227,9 +279,10 @@ Result<MountState*> SharedHost::find(const fuse_ctx& caller, uint64_t handle) {
 
 Result<MountState*> SharedHost::try_find(const LocalUser& caller) {
   const uid_t uid = caller.uid;
+  follow_renewal();
   const std::lock_guard lock(mutex_);
   if (arrived_.empty()) return nullptr;  // the gate is served before the share is mounted
-  if (uid == 0) return arrived_.front();
+  if (uid == 0 && !replacements_.contains(0)) return arrived_.front();
   User& user = users_[uid];
   if (user.mount) return user.mount.get();
   if (is_stopped_) return Error{EIO, "the client daemon is stopping"};
@@ -249,25 +302,29 @@ Result<MountState*> SharedHost::try_to_start(User& user, const LocalUser& caller
     if (Clock::now() < user.next_try) return user.error;
     // Both the name service and the servers can take minutes, and must hold up nobody else. The
     // daemon does not wait for this thread when it stops, so it is given copies.
-    std::packaged_task<Started()> start(
-        [config = config_, credentials = credentials_, uid, caller]() -> Started {
-          auto client = start_client(config, credentials, caller);
-          AHEAD_TRY(client);
-          auto replay = std::make_unique<SpoolReplay>(**client, folder_of(config, uid));
-          return std::pair(std::move(*client), std::move(replay));
+    const size_t earlier = replacements_.contains(uid) ? replacements_[uid] : 0;
+    const std::string folder = earlier == 0
+                                   ? folder_of(config_, uid)
+                                   : concat(config_.folder, kReplacements, "/", uid, "-", earlier);
+    std::packaged_task<Result<Started>()> start(
+        [config = config_, credentials = credentials_, caller, folder, earlier] {
+          Result<Started> started = start_client(config, credentials, caller, folder);
+          if (started && earlier == 0)
+            started->replay = std::make_unique<SpoolReplay>(*started->client, folder);
+          return started;
         });
     user.starting = start.get_future();
     std::thread(std::move(start)).detach();
   }
   if (user.starting.wait_for(0s) != std::future_status::ready) return nullptr;
-  Started started = user.starting.get();
+  Result<Started> started = user.starting.get();
   if (!started) {
     log_warning("cannot start a client for uid ", uid, ": ", started.error().message);
     user.next_try = Clock::now() + 2s;
     return user.error =
                Error{started.error().code == EACCES ? EACCES : EIO, started.error().message};
   }
-  std::tie(user.client, user.replay) = std::move(*started);
+  static_cast<Started&>(user) = std::move(*started);
   user.mount = std::make_unique<MountState>(*user.client, arrived_.size() << kHandleUserShift);
   user.mount->session = arrived_.front()->session;
   user.mount->host = this;

@@ -45,19 +45,27 @@ class SharedHost {
   Programs& programs() { return programs_; }
 
  private:
-  using Started = Result<std::pair<std::unique_ptr<Client>, std::unique_ptr<SpoolReplay>>>;
-
-  struct User {
-    std::future<Started> starting;
-    Clock::time_point next_try;
-    Error error;  // of the last try
+  struct Started {
+    std::shared_ptr<Tls> tls;
     std::unique_ptr<Client> client;
     std::unique_ptr<SpoolReplay> replay;
+  };
+
+  struct User : Started {
+    std::future<Result<Started>> starting;
+    Clock::time_point next_try;
+    Error error;  // of the last try
     std::unique_ptr<MountState> mount;
   };
 
   SharedHost(const ClientConfig& config, const Credentials& credentials);
 
+  static Result<Started> start_client(ClientConfig config, Credentials host,
+                                      const LocalUser& caller, const std::string& folder);
+  // A client is one uid on the share all its life. If renewed credentials make its user somebody
+  // else there, this ends it, and their next call starts another.
+  void follow_renewal();
+  void keep_following_renewals();
   Status open_folder();
   Status start_office_cache();
   Result<MountState*> try_to_start(User& user, const LocalUser& caller);
@@ -65,8 +73,8 @@ class SharedHost {
   void place_job(const std::shared_ptr<Fd>& socket, const LocalUser& peer, pid_t pid);
 
   ClientConfig config_;
-  const Credentials credentials_;
-  Fd folder_;  // locked
+  Credentials credentials_;  // the newest that were usable
+  Fd folder_;                // locked
   std::string mount_path_;
 
   asio::io_context io_{1};  // for the office cache, and for jobs until their client has them
@@ -80,7 +88,10 @@ class SharedHost {
   Programs programs_;
   mutable std::shared_mutex mutex_;
   bool is_stopped_ = false;
-  std::map<uid_t, User> users_;       // but for root
+  std::atomic<Time> credentials_changed_ = 0;
+  std::vector<User> replaced_;
+  std::map<uid_t, size_t> replacements_;
+  std::map<uid_t, User> users_;       // root's first client is apart, and has only its `tls` here
   std::vector<MountState*> arrived_;  // a handle's high bits are its user's place in this
 };
 

@@ -17,6 +17,7 @@
 #include "tools/admin/volumes.h"
 #include "wire/net/address.h"
 #include "wire/trust/authority.h"
+#include "wire/trust/x509.h"
 
 namespace ahead::tools {
 namespace {
@@ -146,9 +147,11 @@ Result<Hash> authority_fingerprint(const Arguments& arguments) {
     AHEAD_TRY(config);
     folder = config->credentials;
   }
-  const auto certificate = read_file(folder + "/" + Credentials::kServersAuthorityFile);
+  const auto text = read_file(folder + "/" + Credentials::kServersAuthorityFile);
+  AHEAD_TRY(text);
+  const auto certificate = parse_certificate(*text);
   AHEAD_TRY(certificate);
-  return hash_chunk(*certificate);
+  return hash_chunk(to_pem(*certificate));
 }
 
 Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Arguments& arguments,

@@ -29,6 +29,7 @@ Result<Credentials> Credentials::load(const std::string& folder) {
   for (const Part& part : kParts) {
     auto pem = read_file(folder + "/" + part.file);
     AHEAD_TRY(pem);
+    std::erase(*pem, '\r');  // these texts are compared, and may have been through Windows
     credentials.*part.pem = std::move(*pem);
   }
   return credentials;
