@@ -93,23 +93,10 @@ def await_spares(lab):
     eventually(lambda: today(f"cluster status {lab.folder}", None).output.count("1 more may fail") == lab.groups)
 
 
-@pytest.mark.known_bug("upgrade2", controls=["control"])
 @needs_earlier
 @pytest.mark.parametrize("trigger", ["a group that is still old", "a command of 0.2.0", "control"])
 def test_the_table_of_volumes_keeps_its_renamings_and_deletions(trigger):
-    """Promise (P70; formats.md, upgrades.md, volumes.md): nothing is stored that an older program would drop when it rewrites
-    the row; groups are upgraded one by one, and a move to an old group waits for its upgrade; a renamed or deleted volume does
-    not stop the backups.
-
-    Symptom: volumes of the upgraded group 1 are renamed and deleted while group 2 is still old. Servers of group 1 are then
-    restarted, one at a time, while a move waits for group 2. Or an administrator whose machine still has 0.2.0 revokes a user.
-    From then on, and for good, the deleted volume is listed as "half made", the nightly backup refuses to replace its file, and
-    a renaming fails half way with "somebody else has changed", which blocks `volume create`.
-
-    Cause: a program of 0.2.0 drops `namings`, `deleted_from`, `is_changing_name` and `identity` from the table, and keeps its
-    version. tools/admin/volume_names.cc sets them once group 1 is new, though every group keeps a copy. A server of group 1
-    that starts adopts the old group's copy (server/volumes/inquiry.cc), ignores the true row of the same version (Host::adopt),
-    and its mover writes the copy back (server/volumes/mover.cc). Nor does WriteVolumeTable refuse an older client's table."""
+    """Servers and commands of 0.2.0 drop the members that they do not know from the table, and keep its version."""
     with earlier_lab(servers=6, groups=2) as lab:
         for volume in "gone", "chip", "tools":
             earlier(f"volume create {lab.folder} {volume} --group 1")

@@ -11,14 +11,10 @@ from controls import TRIGGER_AND_CONTROL, trigger
 from harness import BIN, ahead, eventually, local
 
 
-@pytest.mark.known_bug("known6", controls=["control"])
 @pytest.mark.lab(servers=6, groups=2, seconds=115)
 @pytest.mark.parametrize("case", ["after a founding", "control"])
 def test_a_silent_group_with_the_only_new_copy_of_a_volume_is_not_retired(lab, case):
-    """P109, P12. Group 1 has lost the move of a volume to group 2, which is down. `group drain` says that it holds no volume, and
-    `group remove`, without --lost, revokes its certificates and tells the operator to stop its servers.
-
-    check_group_agrees() returns at once for a cluster (tools/admin/volumes.cc). In the control group 1 has not gone back."""
+    """Group 1 has lost the move of a volume to group 2, which is down. In the control it has not gone back."""
     lab.volume("create", "chip", group=1)
     fresh_client(lab).plain("echo old >chip/f")
     await_spare(lab.folder / "server-1", 1)

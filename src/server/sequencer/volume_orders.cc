@@ -71,6 +71,7 @@ Reply obey(StateCache& state, const WriteVolumeTable& order, Time now, bool may_
   if (share.cluster_version() < kVolumesVersion) return {.error = EPROTONOSUPPORT};
   const VolumeTable* const present = state.find(volume_table_key());
   VolumeTable table = order.table;
+  if (present) table.restore_dropped(*present);
   const uint64_t next = (present ? present->version : 0) + 1;
   if (present && table.version < next) {
     table.version = present->version;

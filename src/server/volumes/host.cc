@@ -463,6 +463,13 @@ void Host::adopt(const VolumeTable& table) {
   if (premises_.cluster) is_of_this_founding.reset();
   if (premises_.node) is_of_this_founding = premises_.node->started_in_this_founding();
   const std::lock_guard lock(mutex_);
+  if (table.version == table_->version) {
+    VolumeTable whole = *table_;
+    whole.restore_dropped(table);
+    if (encode(whole) == encode(*table_)) return;
+    table_ = std::make_shared<VolumeTable>(std::move(whole));
+    return changed_.notify_all();
+  }
   // An answer that has only a version may be to a question about a table that has been dropped.
   if (table.version <= table_->version || table.volumes.empty()) return;
   if (const GroupEntry* const own = table.find_group(group);

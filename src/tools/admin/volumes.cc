@@ -271,7 +271,7 @@ Status write_off_volumes(const Arguments& arguments, VolumeTable& table, GroupId
 
 Status check_group_agrees(const Arguments& arguments, const VolumeTable& table, GroupId group) {
   const GroupEntry* const entry = table.find_group(group);
-  if (!entry || group == kFirstGroup || table.servers_of(VolumeId::root).size() > 1) return {};
+  if (!entry || group == kFirstGroup) return {};
   const auto tls = strongest_tls(arguments.text("DIR"));
   AHEAD_TRY(tls);
   size_t agreeing = 0;

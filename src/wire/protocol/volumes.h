@@ -98,6 +98,25 @@ struct VolumeTable {
     return group ? group->servers : std::vector<std::string>();
   }
 
+  // An earlier release drops the members that it does not know from a table that it changes or
+  // passes on. This takes them from `whole`, which is the same table, or the one that was changed.
+  void restore_dropped(const VolumeTable& whole) {
+    last_reserved = std::max(last_reserved, whole.last_reserved);
+    for (VolumeEntry& entry : volumes) {
+      const VolumeEntry* const was = whole.find(entry.id);
+      if (!was || entry.namings != 0 || entry.path != was->path) continue;
+      entry.namings = was->namings;
+      entry.is_changing_name |= was->is_changing_name;
+      if (!entry.is_deleted()) entry.deleted_from = was->deleted_from;
+    }
+    for (GroupEntry& group : groups) {
+      const GroupEntry* const was = whole.find_group(group.id);
+      if (was && group.identity == 0 &&
+          std::ranges::find_first_of(group.servers, was->servers) != group.servers.end())
+        group.identity = was->identity;
+    }
+  }
+
   void advance_to(Time now) { version = std::max<Time>(version, now / 1000); }
 
   // The lowest that none of the group's volumes has, so that their sequencers are spread evenly.
