@@ -1,20 +1,22 @@
-# A script goes on after a write to a full share, and destroys a saved file
+# A script went on after a write to a full share, and destroyed a saved file
 
 Bug: disk8
 Found by: a tester of full, slow and failing disks
 
-**How it showed.** The share has been refusing writes for a while, and `draft` exists. `echo "$(<results)" two >draft && mv draft results` exits with 0 on the
-plain mount, says nothing, and leaves `results` empty. Under `ahead run --wait` the file is emptied too, and only then does the job end with 125.
-A job that runs ahead stops at the `echo`, and so does the plain mount over a quota. A round trip of 40 ms is enough.
-The manual says that `close` gives the error, which it does; a shell ignores that.
+**How it showed.** The share had been refusing writes for a while. `echo "$(<results)" two >draft && mv draft results` ended with 0 on the
+mount, and left `results` empty. Only `close` gave the error, which a shell ignores.
 
-**Cause.** Read, not confirmed. A write on the mount waits for its verdict only near a quota (`OpenInode::may_exceed_quota`), whose comment names this very
-case. The mount is never told that the servers' disks are nearly full, and does not remember an `ENOSPC`.
+**Cause.** A write waited for its verdict only near a quota. The mount was never told that the servers' disks were full.
 
-**Fix.** None yet. Have the room that verdicts report be the lesser of the quota's and the disks' above their reserve, and treat `ENOSPC` of an awaited
-write as `on_verdict` treats `EDQUOT`.
+**Fix.** Every verdict, and the sequencer's answer to every ping, says whether they are. While they are, each write waits, and fails by
+itself with `ENOSPC`.
 
-**Test.** `test_a_script_stops_at_an_echo_for_which_the_share_has_no_room`, in
-`tests/system/test_writes_to_a_full_share.py`.
+**Other ways.** Folding that into the room that a verdict reports would miss overwrites, which need no quota but do need disk, and a client
+that has changed nothing since the disks filled.
 
-**Wrong guesses.** It first seemed not to repeat. On a link with no delay the refusal often comes before the write returns.
+**Cost.** A round trip for each write while the share is full. The flag is a hint, which older programs ignore.
+
+**What remains.** A write that has returned before the client hears that the disks are full is still refused only at `close`, `fsync` or an
+unlock, as on NFS.
+
+**Test.** `test_a_script_stops_at_an_echo_for_which_the_share_has_no_room`.

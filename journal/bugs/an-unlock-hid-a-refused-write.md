@@ -1,18 +1,21 @@
-# An unlock succeeds, and a read gives old bytes, after a refused write
+# An unlock succeeded, and a read gave old bytes, after a refused write
 
 Bug: disk9
 Found by: a tester of full, slow and failing disks
 
-**How it showed.** On the plain mount, with the servers' disks nearly full: `lockf`, `pwrite` and the unlock all succeed, and `pread` on that descriptor then gives
-the old bytes. A program that keeps the file open hears nothing until its next write, `fsync` or `close`, and the next holder works on the old value.
-It was first seen in a record of clients' calls while the disks were filled and freed: three lost words and a lost count, all under locks, and a
-file that was shorter than its only writer had just made it.
+**How it showed.** With the servers' disks nearly full, `lockf`, `pwrite` and the unlock all succeeded, and `pread` then gave the old bytes.
+It was first seen in a record of clients' calls, as three lost words and a lost count, all under locks.
 
-**Cause.** Read, not confirmed. `OpenInode::unlock` and `lock` call `drain()` and never ask whether those writes were saved. `read_bytes` and the attributes
-never call `Handle::report_loss`.
+**Cause.** A release waited for its holder's writes, and never asked whether they had been saved. Nor did a read.
 
-**Fix.** None yet. Let a descriptor that has lost writes fail its reads, and report the loss from the call that releases or weakens a lock, after releasing it.
-The same goes for writes to other files that the lock guards.
+**Fix.** A call that releases or weakens a lock fails if a write under that lock, to any file, has been lost, or one that it has waited for.
+An unlock is made all the same. A descriptor whose own writes were lost gives `EIO` for reads. Its mapping is spared where the kernel lets
+us tell the two apart, since that would get `SIGBUS`.
 
-**Test.** `test_a_descriptor_reads_back_its_write_or_gives_an_error`, in
-`tests/system/test_writes_to_a_full_share.py`.
+**Cost.** None.
+
+**What remains.** `fstat` shows the saved size without an error, since the kernel does not say whose it is.
+
+**Test.** `test_a_descriptor_reads_back_its_write_or_gives_an_error`. Its write now [fails by
+itself](a-script-went-on-after-a-write-to-a-full-share.md), so `test_an_unlock_and_a_read_fail_after_a_returned_write_has_been_refused`
+fills the disk while one is on its way.

@@ -1,7 +1,10 @@
 """What programs on the mount are told when the servers have no room for their writes."""
+import subprocess
+
 import pytest
 from harness import PYTHON, ahead
 from own_disks import MIB, OwnDisks, await_refusal, needs_root
+from test_found_by_history import ASK, ask
 
 pytestmark = needs_root
 FAR = "--rtt=1s"  # On a near link, the refusal may come before the write has returned.
@@ -19,11 +22,10 @@ except OSError:
 """
 
 
-@pytest.mark.known_bug("disk8", controls=("ahead", "plain_over_quota"))
 @pytest.mark.parametrize("way", ["plain", "wait", "ahead", "plain_over_quota"])
 def test_a_script_stops_at_an_echo_for_which_the_share_has_no_room(lab, way):
-    """The write returns at once, however long the share has been full, and a shell ignores the error of `close`. So the script
-    goes on, and puts an empty file in the place of a saved one. Only near a quota does a write wait for its verdict."""
+    """A shell ignores the error of `close`, so the write itself must fail. Otherwise the script puts an empty file in the
+    place of a saved one."""
     disks = OwnDisks(lab, {1: 400})
     ann = lab.client("ann")
     ann.plain("echo one >results; touch draft; seq 10000 >large")
@@ -41,10 +43,9 @@ def test_a_script_stops_at_an_echo_for_which_the_share_has_no_room(lab, way):
     assert (lab.client("bob").mount / "results").read_text().startswith("one"), f"status {job.status}: {job.errors}"
 
 
-@pytest.mark.known_bug("disk9", controls=("ample_room",))
 @pytest.mark.parametrize("room", ["full", "ample_room"])
 def test_a_descriptor_reads_back_its_write_or_gives_an_error(lab, room):
-    """The write is refused in the background. The release of the lock then succeeds, and a read gives the old bytes."""
+    """A write under a lock is refused. Its program hears of that before it can read the old bytes."""
     disks = OwnDisks(lab, {1: 400})
     ann = lab.client("ann")
     ann.plain("printf old >table")
@@ -53,3 +54,18 @@ def test_a_descriptor_reads_back_its_write_or_gives_an_error(lab, room):
         await_refusal(ann)
     ann.link(FAR)
     assert ann.plain(f"{PYTHON} -c '{REREADS}'").output in ("new\n", "refused\n")
+
+
+@pytest.mark.parametrize("written", ["table", "other"])
+def test_an_unlock_and_a_read_fail_after_a_returned_write_has_been_refused(lab, written):
+    """The disk fills while the write is on its way."""
+    disks = OwnDisks(lab, {1: 400})
+    ann, bob = lab.client("ann", settings=["syncfs_may_miss_writes = true"]), lab.client("bob")
+    ann.plain("printf old | tee table other")
+    program = ann.start_plain(ASK, stdin=subprocess.PIPE)
+    table, file = (ask(program, f'os.open("{name}", os.O_RDWR)') for name in ("table", written))
+    ask(program, f"os.lockf({table}, os.F_LOCK, 0)"), ann.link("--cut")
+    assert ask(program, f'os.pwrite({file}, b"new", 0)') == "3"
+    disks.fill(1, leaving=90 * MIB), await_refusal(bob), ann.link("--heal")
+    assert [ask(program, call) for call in (f"os.lockf({table}, os.F_ULOCK, 0)", f"os.pread({file}, 3, 0)")] == ["ENOSPC", "EIO"]
+    bob.plain(f"{PYTHON} -c 'import os; os.lockf(os.open(\"table\", os.O_RDWR), os.F_TLOCK, 0)'")

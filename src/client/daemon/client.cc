@@ -309,6 +309,7 @@ class Daemon final : public Client {
   }
 
   std::optional<uint64_t> room_in(Ino ino) const override { return engine_.rooms().find(ino); }
+  bool is_full(Ino ino) const override { return engine_.rooms().is_full(ino); }
 
   Result<Space> space(Ino in) override {
     const auto reply = ask(FetchSpace{in});

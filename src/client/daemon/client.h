@@ -145,6 +145,8 @@ class Client {
   virtual Result<Inode> outline(Ino ino) = 0;
   // What the quotas of the inode's volume allowed at the last verdict. Nothing if none applied.
   virtual std::optional<uint64_t> room_in(Ino ino) const = 0;
+  // Whether its servers were refusing writes for want of disk, when they were last heard from.
+  virtual bool is_full(Ino ino) const = 0;
 
   // Counted, and cheap. While an inode is held, the server keeps it even if it is removed.
   virtual void hold(Ino ino) = 0;

@@ -65,6 +65,8 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                        },
                    .on_trouble = on_news_,
                    .on_timing = [this] { read_leases_.note_clock_offset(clock_offset_for_jobs()); },
+                   .on_fullness = [this](VolumeId volume,
+                                         bool is_full) { rooms_.note_fullness(volume, is_full); },
                    .discover_servers = config.discover_servers,
 
                    .handles_for = std::bind_front(&Engine::handles_for, this),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <mutex>
 
@@ -8,8 +9,8 @@
 
 namespace ahead::client {
 
-// Remembers Verdict::room for each volume. The mount saves writes in the background, and uses this
-// to tell which of them it had better wait for. Safe on any thread.
+// Remembers Verdict::room and Judgement::is_full for each volume. The mount saves writes in the
+// background, and uses this to tell which of them it had better wait for. Safe on any thread.
 class QuotaRooms {
  public:
   void note(const Judgement& judgement) {
@@ -25,6 +26,16 @@ class QuotaRooms {
     }
   }
 
+  void note_fullness(VolumeId volume, bool is_full) {
+    const std::lock_guard lock(mutex_);
+    is_full ? void(full_.insert(volume)) : void(full_.erase(volume));
+  }
+
+  bool is_full(Ino ino) const {
+    const std::lock_guard lock(mutex_);
+    return full_.contains(volume_of(ino));
+  }
+
   std::optional<uint64_t> find(Ino ino) const {
     const std::lock_guard lock(mutex_);
     const auto found = rooms_.find(volume_of(ino));
@@ -34,6 +45,7 @@ class QuotaRooms {
  private:
   mutable std::mutex mutex_;
   absl::flat_hash_map<VolumeId, uint64_t> rooms_;
+  absl::flat_hash_set<VolumeId> full_;
 };
 
 }  // namespace ahead::client

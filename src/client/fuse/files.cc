@@ -15,6 +15,11 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
                   fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  // It would give the bytes that its own write was to replace. A mapping is spared, if it can be
+  // told.
+  if ((file->lock_owner != 0 || !(*handle)->direct) &&
+      (*handle)->inode->has_lost_writes_of((*handle)->id))
+    return Error{EIO};
   // Only before a read from the page cache does the kernel ask for the file's attributes.
   if (file->lock_owner != 0) AHEAD_TRY((*handle)->inode->keep_fresh());
   const auto busy = (*handle)->inode->lookers.note_busy_page();
@@ -296,8 +301,8 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   if (handle.writes && saved) show_to_other_users(request.mount, *handle.inode);
   if (!saved) request.mount.share.client().note_lost_writes(request.thread, saved.error().code);
   const Status unlocked = releasing ? release_locks(request.mount, handle, owner) : Status();
-  warn_of_last_close(request, handle);
-  return saved ? unlocked : saved;
+  const Status warned = warn_of_last_close(request, handle);
+  return !saved ? saved : !unlocked ? unlocked : warned;
 }
 
 Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {

@@ -141,23 +141,27 @@ void Handles::drain_each(const std::function<bool(Ino)>& is_needed) {
     drain_unless_cut_off(*open, [&] { return is_needed(open->ino()); });
 }
 
-void Handles::drain_for_release(Ino locked, StreamId guard, pid_t releaser) {
+Status Handles::drain_for_release(Ino locked, StreamId guard, pid_t releaser) {
   Client& client = share_.client();
+  Status saved;
   for (const auto& open : open_inodes()) {
-    if (open->ino() == locked) continue;  // they share a stream
+    const uint64_t losses = open->losses();
     std::set<std::optional<bool>> are_holders;
-    if (open->has_unsaved_under(guard)) are_holders.insert(true);
+    if (open->ino() == locked || open->has_unsaved_under(guard)) are_holders.insert(true);
     for (const pid_t writer : open->unsaved_writers()) {
       if (!are_holders.contains(true))
         are_holders.insert(client.held_locks().is_holder(writer, locked, releaser));
     }
     if (are_holders.contains(true)) {
       open->drain();
+      if (saved) saved = open->report_loss_since(losses, {});
     } else if (are_holders.contains(std::nullopt)) {
       // What a dead stranger has left for a volume that is down must not hold up every lock.
       drain_unless_cut_off(*open, [&] { return client.down_alone_for(open->ino()).count() == 0; });
     }
+    if (Status earlier = open->report_loss_under(guard); saved) saved = earlier;
   }
+  return saved;
 }
 
 // If a batch fails, its verdict corrects the cache.

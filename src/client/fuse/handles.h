@@ -96,7 +96,8 @@ class Handles {
   void drain(Ino ino);
   std::vector<std::shared_ptr<OpenInode>> open_inodes();
   // Waits for the writes to other files that count on this lock, or that its holders made earlier.
-  void drain_for_release(Ino locked, StreamId guard, pid_t releaser);
+  // Fails if any of those, or of the locked file's, have been lost.
+  Status drain_for_release(Ino locked, StreamId guard, pid_t releaser);
   // These two are for each inode that is open, but while some servers do not answer, only for those
   // that are needed.
   void drain_each(const std::function<bool(Ino)>& is_needed);

@@ -91,22 +91,24 @@ Status show_other_users_stores(MountState& mount) {
 // A mapping that is shared under locks on its parts is an index of other files, as a rule. So such
 // a lock stands for all that is open: the writes and then the pages are saved. If the pages cannot
 // be, the lock is lost, since SQLite ignores an error from its unlock.
-void save_guarded(MountState& mount, const OpenInode::LockTurn* turn, Handle& handle,
-                  pid_t releaser, bool is_mapped, uint64_t last_jobs_batch = UINT64_MAX) {
+Status save_guarded(MountState& mount, const OpenInode::LockTurn* turn, Handle& handle,
+                    pid_t releaser, bool is_mapped, uint64_t last_jobs_batch = UINT64_MAX) {
   OpenInode& inode = *handle.inode;
+  Status saved;
   if (const std::optional<StreamId> guard = inode.guard()) {
-    mount.handles.drain_for_release(inode.ino(), *guard, releaser);
+    saved = mount.handles.drain_for_release(inode.ino(), *guard, releaser);
     HeldLocks& held = mount.share.client().held_locks();
     const uint64_t last = std::min(last_jobs_batch, held.last_batch());
     // Such a batch may itself be waiting for the kept lock, which only this turn can give back.
     if (turn && held.must_await_jobs_batches(*guard, last)) inode.stop_keeping_lock(*turn);
     held.await_jobs_batches(*guard, last);
   }
-  if (!is_mapped) return;
+  if (!is_mapped) return saved;
   drain_for_mapping(mount, handle);
   if (!mount.page_keeper.write_back(inode.ino()) || !mount.self_access.drop_pages(inode.ino()) ||
       !handle.report_loss())
     inode.lose_locks();
+  return saved;
 }
 
 // Other threads go on writing while a release waits. If those writes counted on the lock, they
@@ -124,8 +126,9 @@ Status release_all_of(MountState& mount, const OpenInode::LockTurn& turn, Handle
   if (!inode.holds_locks(owner)) return {};
   const Mutation unlock = whole_unlock(inode.ino(), owner);
   stop_guarding_if_last(mount, turn, inode, unlock);
-  save_guarded(mount, &turn, handle, releaser, is_mapped, last_jobs_batch);
-  return inode.lock(turn, unlock, handle.id, {});
+  Status saved = save_guarded(mount, &turn, handle, releaser, is_mapped, last_jobs_batch);
+  AHEAD_TRY(inode.lock(turn, unlock, handle.id, {}));
+  return saved;
 }
 
 Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
@@ -144,9 +147,13 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   const bool is_first = !inode.holds_locks(owner);
   AHEAD_TRY(request.set_interruptible(is_first ? Interruptible::yes : Interruptible::if_killed));
   if (!takes && !is_first) stop_guarding_if_last(mount, turn, inode, lock);
+  Status saved;
   if (!is_first && lock.mode != F_WRLCK)
-    save_guarded(mount, &turn, handle, request.thread, is_mapped && !takes);
+    saved = save_guarded(mount, &turn, handle, request.thread, is_mapped && !takes);
+  // An unlock is made even so, since its caller will hardly try again.
+  if (takes) AHEAD_TRY(saved);
   Status taken = inode.lock(turn, lock, handle.id, guards);
+  if (taken) taken = saved;
   if (takes && is_mapped) inode.mapping_may_be_stale = !taken;
   if (taken && takes)
     taken = mount.share.client().held_locks().write_note(lock.ino, request.thread);
@@ -338,19 +345,21 @@ Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner>
   return released;
 }
 
-void warn_of_last_close(Request& request, Handle& handle) {
+Status warn_of_last_close(Request& request, Handle& handle) {
   MountState& mount = request.mount;
   OpenInode& inode = *handle.inode;
   handle.jobs_batch_at_close = mount.share.client().held_locks().last_batch();
   const auto ends_with_file = [&](LockOwner owner) { return HandleId{owner.id} == handle.id; };
-  if (std::ranges::none_of(inode.lock_owners(handle.id), ends_with_file)) return;
+  if (std::ranges::none_of(inode.lock_owners(handle.id), ends_with_file)) return {};
   // Every program of `flock FILE make` closes it, and must not pay a round trip for that.
   if (mount.handles.is_only_handle(handle) &&
       mount.share.client().held_locks().is_open_in_family(request.thread, inode.ino()))
-    return;
-  if (mount.share.client().is_cut_off()) return;
-  save_guarded(mount, nullptr, handle, request.thread, false);  // or the release would come late
+    return {};
+  if (mount.share.client().is_cut_off()) return {};
+  // Otherwise the release would come late.
+  Status saved = save_guarded(mount, nullptr, handle, request.thread, false);
   inode.warn_of_release(handle.id, 2 * mount.share.client().round_trip() + kSecond / 2);
+  return saved;
 }
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {

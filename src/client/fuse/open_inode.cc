@@ -199,7 +199,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     budget_.wait_for_room(ino_);
   }
   const Lock turn(turn_);
-  const bool waits = drain_if_near_quota(write);
+  const bool waits = drain_if_short_of_room(write);
   lock.lock();
   // The spool keeps no times, and could not tell how far a mixture of the two had got.
   if (!sent_.empty() && sent_.back().times) drain(lock);
@@ -257,10 +257,10 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     const uint64_t losses = losses_;
     drain(lock);
     if (losses_ != losses) return Error{loss_error_};
-    if (std::exchange(was_over_quota_, false)) {
+    if (const int refusal = std::exchange(lack_of_room_, 0)) {
       if (is_a_part) cut_call_short();
       drain(lock);
-      return Error{EDQUOT};
+      return Error{refusal};
     }
   } else if (is_full || finishes_call || (sent_.empty() && call_.left == 0)) {
     send_unsent();
@@ -521,8 +521,9 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
   Parcel parcel = std::move(sent_.front());
   sent_.pop_front();
   budget_.refund(ino_, parcel.bytes);
-  if (parcel.is_awaited && verdict && !passed(*verdict) && first_error(*verdict) == EDQUOT) {
-    was_over_quota_ = true;  // its writer is told, so nothing has been lost
+  const int refusal = verdict && !passed(*verdict) ? first_error(*verdict) : 0;
+  if (parcel.is_awaited && (refusal == EDQUOT || refusal == ENOSPC)) {
+    lack_of_room_ = refusal;  // its writer is told, so nothing has been lost
   } else if (!verdict || !passed(*verdict)) {
     losses_++;
     if (!verdict) {

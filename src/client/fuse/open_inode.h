@@ -133,6 +133,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // fenced holder of some other file's lock, so for it they count only if they were its own.
   uint64_t losses(bool only_writes = false);
   Status report_loss_since(uint64_t losses, HandleId handle, bool only_writes = false);
+  bool has_lost_writes_of(HandleId handle);
+  // Once for each loss of writes that were made under that stream's locks.
+  Status report_loss_under(StreamId locks);
   // An fsync of that handle has failed, so its program knows, and needs no copy of what was lost.
   void note_told_of_loss(HandleId handle);
   // The name that it was last opened by, or given on this mount. It may have lost that since.
@@ -228,8 +231,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   bool continues_call(const Write& write, const std::optional<WriteCall>& call) const;
   void place_in_its_call(Write& write, const std::optional<WriteCall>& call);
   void cut_call_short();
-  bool may_exceed_quota(const Write& write);
-  bool drain_if_near_quota(const Write& write);
+  bool may_lack_room(const Write& write);
+  bool drain_if_short_of_room(const Write& write);
   void send_unsent();
   void send(Parcel& parcel, bool pipelined);
   void send_again();
@@ -301,13 +304,14 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   std::set<HandleId> robbed_;             // whose abandoned writes have been dropped
   std::set<HandleId> losers_;             // whose writes were in a lost batch
   std::multimap<HandleId, std::string> copies_;  // set aside, with only that handle's writes
+  std::set<StreamId> lost_under_;                // see report_loss_under
   Guards guards_;                                // of the latest call
   uint64_t losses_ = 0;
   uint64_t fenced_losses_ = 0;  // those of them that came of another file's lock
   int loss_error_ = EIO;
   std::optional<std::shared_ptr<void>> loss_note_;  // see Client::note_lossy_file
   Place place_;
-  bool was_over_quota_ = false;  // the awaited parcel
+  int lack_of_room_ = 0;  // EDQUOT or ENOSPC, if the awaited parcel has met that
   KeptLock kept_;
   std::map<LockOwner, HandleId> lock_owners_;
   std::vector<wire::Lock> ranges_;  // that they hold

@@ -111,6 +111,8 @@ void OpenInode::note_loss(const Parcel& parcel) {
   if (parcel.spooled) parcel.spooled->discard();
   for (const auto& barrier : parcel.barriers) barrier->error = loss_error_;
   losers_.insert(parcel.handles.begin(), parcel.handles.end());
+  lost_under_.insert(parcel.guards.begin(), parcel.guards.end());
+  if (!parcel.writes.empty() && stream_ && !lock_owners_.empty()) lost_under_.insert(stream_->id);
   if (!parcel.writes.empty() && !loss_note_) loss_note_ = share_.client().note_lossy_file(ino_);
 }
 
@@ -144,6 +146,16 @@ bool OpenInode::may_be_within(Ino moved) {
 uint64_t OpenInode::losses(bool only_writes) {
   const Lock lock(mutex_);
   return losses_ - (only_writes ? fenced_losses_ : 0);
+}
+
+bool OpenInode::has_lost_writes_of(HandleId handle) {
+  const Lock lock(mutex_);
+  return robbed_.contains(handle) || losers_.contains(handle);
+}
+
+Status OpenInode::report_loss_under(StreamId locks) {
+  const Lock lock(mutex_);
+  return lost_under_.erase(locks) ? Error{loss_error_} : Status();
 }
 
 Status OpenInode::report_loss_since(uint64_t losses, HandleId handle, bool only_writes) {

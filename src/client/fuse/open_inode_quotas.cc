@@ -1,10 +1,13 @@
-// Which writes must wait for their verdict, because they may not fit in a quota.
+// Which writes must wait for their verdict, because they may not fit in a quota, or on the servers'
+// disks.
 #include "client/fuse/open_inode.h"
 #include "fs/holes.h"
 
 namespace ahead::client::mount {
 
-bool OpenInode::may_exceed_quota(const Write& write) {
+bool OpenInode::may_lack_room(const Write& write) {
+  // Nobody hears the answer to a mapping's page, so its refusal must count as a loss.
+  if (write.thread != 0 && share_.client().is_full(ino_)) return true;
   const std::optional<uint64_t> room = share_.client().room_in(ino_);
   if (!room) return false;
   const Result<Inode> saved = share_.inode(ino_);
@@ -22,15 +25,15 @@ bool OpenInode::may_exceed_quota(const Write& write) {
   return needed + budget_.spent() + kQuotaUnitBytes > *room;
 }
 
-// A shell's `echo >file` takes no notice of an error from close, so EDQUOT should come from the
-// write itself. Returns whether this one must wait for its verdict. It then has a batch to itself,
-// since the writes before it have been reported as made.
-bool OpenInode::drain_if_near_quota(const Write& write) {
-  if (!may_exceed_quota(write)) return false;
+// A shell's `echo >file` takes no notice of an error from close, so EDQUOT or ENOSPC should come
+// from the write itself. Returns whether this one must wait for its verdict. It then has a batch to
+// itself, since the writes before it have been reported as made.
+bool OpenInode::drain_if_short_of_room(const Write& write) {
+  if (!may_lack_room(write)) return false;
   Lock lock(mutex_);
   drain(lock);
   lock.unlock();
-  return may_exceed_quota(write);
+  return may_lack_room(write);
 }
 
 }  // namespace ahead::client::mount

@@ -72,7 +72,7 @@ void drain_for_mapping(MountState& mount, const Handle& handle);
 Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner> owner);
 // At each close. A lock of the open file ends with the last, for which nobody waits: see
 // server/sequencer/lock_turns.h.
-void warn_of_last_close(Request& request, Handle& handle);
+Status warn_of_last_close(Request& request, Handle& handle);
 // As stat would show it.
 Result<Inode> inode_to_show(Request& request, Ino ino);
 // Fails with EACCES only once that is confirmed. Success may rest on an open guess.

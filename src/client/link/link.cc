@@ -223,6 +223,7 @@ void Link::receive(Line& line, const std::string& bytes) {
     const bool has_stepped = judgement.time_of_day != 0 &&
                              timing_.note_past_reading(wall_time().count(), judgement.time_of_day);
     if (has_stepped && options_.on_timing) options_.on_timing();
+    options_.on_fullness(options_.volume, judgement.is_full);
     take(judgement);
   }
 }
@@ -259,6 +260,7 @@ void Link::on_pong(Line& line, const Pong& pong) {
   if (!line.said_hello && !greets) return;
   if (pong.held > kLongestTimedHold) return ping(line);
   hint_.clear();
+  options_.on_fullness(options_.volume, pong.is_full);
   const Time our_now = wall_time().count();  // first, so that it lies within the round trip
   const Time steady_now = nanoseconds(Clock::now());
   timing_.add_sample(std::max<Time>(steady_now - pong.sent - pong.held, 1), our_now, pong.now);

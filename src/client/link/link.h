@@ -38,7 +38,8 @@ class Link {
         on_leases;                     // needed by those who send KeepLeases
     std::function<void()> on_trouble;  // trouble() has changed, or whether it holds up work
     std::function<void()> on_timing;   // timing() has taken a sample
-    bool discover_servers = true;      // go to a sequencer that is not among `servers`
+    std::function<void(VolumeId, bool is_full)> on_fullness = [](VolumeId, bool) {};
+    bool discover_servers = true;  // go to a sequencer that is not among `servers`
     HandlesFor handles_for;
     Session::DoubtsAbout doubts_about;
     std::function<Session::Deadlines(VolumeId)> deadlines_in;

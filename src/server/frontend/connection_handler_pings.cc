@@ -16,6 +16,7 @@ void ConnectionHandler::pong(const Ping& ping, Time held) {
     pong.reason = why_closed;
   } else if (standing.sequencer) {
     pong.epoch = epoch_for_clients(services_.config.generation, standing.sequencer->epoch());
+    pong.is_full = standing.sequencer->is_full();
   } else if (standing.is_frozen) {
     pong.reason = kVolumeIsMoving;
     const auto table = services_.directory.table();

@@ -281,6 +281,7 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
                       .busy = busy_,
                       .attempt = batch.attempt()};
   judgement.verdict.clock = clock_for(caller);
+  judgement.is_full = disk_full_;
   if (options_.volume == VolumeId::root) judgement.time_of_day = time_of_day_;
   if (batch.id <= applied) {
     explain_repeat(state_, caller, batch, judgement);

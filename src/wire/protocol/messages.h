@@ -98,9 +98,10 @@ struct Pong {
   std::vector<uint32_t> retired_servers;  // see Tls::retire_servers
   bool will_tell = false;  // it grants the Ping's `wants_news`, and so need not be polled
   Time held = 0;           // in that second answer: how long ago the Ping came
+  bool is_full = false;    // as in a Judgement
 
   AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
-  AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control, retired_servers, will_tell, held)
+  AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control, retired_servers, will_tell, held, is_full)
 };
 
 // Each Batch gets one Judgement, in its stream's order. Whenever it sends a batch, for the first
@@ -132,12 +133,14 @@ struct Judgement {
   // By the root volume's sequencer, or 0. After a step of that clock, a client must not go on by
   // the old one once a change of its own has been given a time by the new.
   Time time_of_day = 0;
+  // The volume's disks are nearly full, so every write is refused with ENOSPC. It is a hint.
+  bool is_full = false;
   // Set by the client's Session: the sequencer may have judged this batch before.
   bool was_sent_again = false;
 
   AHEAD_FIELDS(verdict, facts, fenced, busy)
   AHEAD_ADDED_FIELDS(deferred, attempt, unreachable, floor, point, foreign_points, endings,
-                     time_of_day)
+                     time_of_day, is_full)
 };
 
 // A block of a file that the user may read.

@@ -164,7 +164,8 @@ std::list<SequencerThread::Loop::Group>::iterator SequencerThread::Loop::next_to
 }
 
 void SequencerThread::Loop::tick() {
-  sequencer_.tick(kTick.count(), !log_.has_room());
+  owner_.is_full_ = !log_.has_room();
+  sequencer_.tick(kTick.count(), owner_.is_full_);
   sequencer_.raise_version(log_.common_version());
   crowded_ = std::exchange(batches_since_tick_, 0) >= kCrowdBatchesPerTick;
   scheduler_.set_crowded(crowded_);

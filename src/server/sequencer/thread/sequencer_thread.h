@@ -11,6 +11,7 @@
 // is held for no other call.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <mutex>
@@ -36,6 +37,7 @@ class SequencerThread {
   ~SequencerThread() { stop(); }
 
   Epoch epoch() const { return epoch_; }
+  bool is_full() const { return is_full_; }  // see Judgement
   void submit(Work work);
   // For what costs next to nothing and must not wait for a turn, such as another volume's
   // heartbeat.
@@ -67,6 +69,7 @@ class SequencerThread {
 
   const Epoch epoch_;
   const TimeOfDay time_of_day_;
+  std::atomic<bool> is_full_ = false;
   std::mutex mutex_;
   std::condition_variable changed_;
   News news_;
