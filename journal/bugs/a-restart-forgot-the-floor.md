@@ -8,7 +8,8 @@ Found by: a tester of a job's file calls
 **Cause.** The floor, which keeps a stream's later changes after a restamped one, was only in the sequencer's memory. The client had a copy, but gave it only to other volumes.
 
 **Fix.** On a new connection, a stream's batches bring the floor until a verdict shows it. It is added as a batch is sent, since the edit was queued before the floor was known.
+If the verdict is lost with the sequencer, the next one repeats it without a floor. The client then works one out from the files' change times.
 
-**What remains.** If the verdict on the restamped batch is itself lost with the sequencer, the client never learns the floor. Nor does it pass to a job's new stream. Keeping it in the stream's row would mend the first.
+**What remains.** A floor does not pass to the new stream of a job that has outlasted its daemon. That is from reading the code.
 
 **Test.** `test_an_edit_stays_newer_than_its_restamped_object_through_a_restart`.

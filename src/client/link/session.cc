@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/protocol/steps.h"
+
 namespace ahead::client {
 namespace {
 
@@ -16,6 +18,25 @@ std::string to_server(const T& message) {
   std::string bytes;
   append_encoded(bytes, ToServer(std::in_place_type<T>).index(), message);
   return bytes;
+}
+
+// A verdict that a new sequencer repeats has no floor, but its files show if they were restamped.
+std::optional<TimeFloor> floor_shown_by(const Verdict& verdict, const Batch& batch) {
+  TimeFloor floor{.first_proposed = INT64_MAX};
+  Time last_proposed = 0;
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const auto* change = std::get_if<Mutation>(step);
+    if (!change || change->verb == Verb::lock || !change->has(Mutation::kHasAuthor)) continue;
+    floor.first_proposed = std::min(floor.first_proposed, change->time);
+    last_proposed = std::max(last_proposed, change->time);
+    if (std::ranges::count(floor.authors, change->author) == 0)
+      floor.authors.push_back(change->author);
+  }
+  for (const Inode& inode : verdict.inodes) {
+    if (!inode.is_folder()) floor.last_given = std::max(floor.last_given, inode.ctime);
+  }
+  if (floor.authors.empty() || floor.last_given <= last_proposed) return std::nullopt;
+  return floor;
 }
 
 }  // namespace
@@ -202,6 +223,11 @@ void Session::receive(Judgement judgement) {
     if (judgement.verdict.outcome == Verdict::Outcome::passed) {
       stream.last_passed = batch;
       if (judgement.floor) stream.floor = judgement.floor, stream.is_floor_known = true;
+      if (const OpenBatch& open = stream.open.front();
+          open.sendings > 1 && !stream.is_floor_known) {
+        if (auto shown = floor_shown_by(judgement.verdict, open.content->batch))
+          stream.floor = std::move(shown);
+      }
     }
     judgement.was_sent_again = stream.open.front().sendings > 1;
     finish_first(stream, std::move(judgement));

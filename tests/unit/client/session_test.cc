@@ -20,7 +20,8 @@ class SessionTest : public testing::Test {
 
   void submit(uint64_t id, uint64_t after, size_t bytes = 0, StreamId stream = kStream) {
     StepWriter steps;
-    steps.add(Mutation{.verb = Verb::write, .data = std::string(bytes, 'x')});
+    steps.add(Mutation{
+        .verb = Verb::write, .flags = Mutation::kHasAuthor, .data = std::string(bytes, 'x')});
     session.submit(
         {stream, id, after, std::move(steps).finish()},
         [this](const Batch& batch, Result<Judgement> judgement) {
@@ -44,6 +45,8 @@ class SessionTest : public testing::Test {
     std::string text = std::holds_alternative<EndStream>(message) ? "end" : "request";
     if (const auto* batch = std::get_if<Batch>(&message)) {
       text = std::to_string(batch->id) + " after " + std::to_string(batch->after);
+      if (batch->crossing && batch->crossing->floor)
+        text += " above " + std::to_string(batch->crossing->floor->last_given);
     }
     if (std::holds_alternative<DeduplicatedBatch>(message)) text = "deduplicated";
     sent.push_back(lane == Lane::bulk ? text + " bulk" : text);
@@ -59,6 +62,17 @@ TEST_F(SessionTest, ResendsWhatIsOpenWithWhatItHasHeard) {
   session.connected();
   EXPECT_THAT(take_sent(), ElementsAre("2 after 0", "3 after 2", "4 after 3"));
   EXPECT_THAT(heard, ElementsAre("1 passed"));
+}
+
+TEST_F(SessionTest, LearnsItsFloorFromARepeatedVerdict) {
+  submit(1, 0);
+  session.connected();
+  Inode restamped{.ino = Ino{9}};
+  restamped.ctime = 70;
+  session.receive(Judgement{{kStream, 1, passed, {}, {restamped}}});
+  take_sent();
+  submit(2, 0);
+  EXPECT_THAT(take_sent(), ElementsAre("2 after 0 above 70"));
 }
 
 TEST_F(SessionTest, NeverResendsWhatFollowsAFailure) {
