@@ -124,15 +124,10 @@ def test_thousands_of_shared_mappings_can_be_unmapped(lab, flags):
     assert job.output == "done\n"
 
 
-@pytest.mark.known_bug("outage10", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("how", ["written", "control"])
 def test_checkpoints_keep_to_the_cap_when_they_hold_copies_of_mapped_files(lab, how):
-    """P9. With the server paused, a process that writes a file and maps it privately, over and over, keeps many times
-    `--max-undo` in memory.
-
-    Each such mapping is a whole copy in a memfd (back_by_file()), which a checkpoint keeps after `munmap`, and which no
-    footprint counts."""
+    """P9: each private mapping of a file with unsaved writes is a whole copy, which a checkpoint keeps after `munmap`."""
     cap = 128
     office = lab.client("office")
     office.plain("echo a >header; head -c 100M /dev/urandom >file"), office.run("ls -l; cat header file >/dev/null")

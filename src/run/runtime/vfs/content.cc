@@ -382,6 +382,12 @@ long copy_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, ui
 
 long back_by_file(std::span<char> memory) {
   if (exceeds_size_limit(memory.size())) return 0;
+  // Checkpoints keep the copy once it is unmapped, and no footprint counts it.
+  if (memory.size() >= kMiB && actor().speculative()) {
+    const JobLock lock;
+    Journal& journal = job().journal;
+    journal.charge(journal.append<Remark>(&actor()), std::min(memory.size(), 2 * kMaxJournalBytes));
+  }
   const OwnedFd file(open_own([] { return sys(SYS_memfd_create, "ahead-copy", MFD_CLOEXEC); }));
   AHEAD_PASS(file.get());
   if (sys(SYS_write, file.get(), memory.data(), memory.size()) != as_word(memory.size()))
