@@ -37,7 +37,6 @@ def test_a_program_hears_that_a_local_disk_has_failed_a_write_that_had_room(lab)
     assert job.finish(timeout=60).output == "refused\n"
 
 
-@pytest.mark.known_bug("B6", controls=["mount"], race=True)
 @pytest.mark.parametrize("case", ["mount", "first store", "later store"])
 def test_msync_says_that_stores_cannot_be_saved(lab, case):
     office, centre = lab.client("office", "20ms", user="4201:4201"), lab.client("centre", user="0:0")
@@ -46,7 +45,7 @@ def test_msync_says_that_stores_cannot_be_saved(lab, case):
     prepare = "pages = mmap.mmap(os.open('top/table', os.O_RDWR), 0)" + "; pages[1] = 1; pages.flush()" * (case != "first store")
     job = start(lab, office.start_plain if case == "mount" else office.start, prepare, "pages[0] = 1; pages.flush()")
     if case == "later store":
-        change_unheard(office, centre, "chmod 700 top", job)
+        office.link("--cut"), centre.plain("chmod 700 top"), job.tell(), office.link("--heal")
     else:
         centre.plain("chmod 700 top"), job.tell()
     assert job.finish(timeout=60).output == "refused\n"
