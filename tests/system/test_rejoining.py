@@ -40,18 +40,13 @@ pause(), print(os.write(log, record)), os.fsync(log)""",
     assert job.status != 0 or int(job.output) == (centre.mount / "log").read_bytes().index(b"Z")
 
 
-@pytest.mark.known_bug("outage3", controls=["control", "control of a removed file"])
 @pytest.mark.parametrize(
     "case, ending",
     [("folder", "kill"), ("removed file", "kill"), ("folder", "control"), ("removed file", "control")],
     ids=["folder", "removed file", "control", "control of a removed file"],
 )
 def test_a_job_keeps_its_working_folder_and_open_files_when_its_daemon_is_killed(lab, case, ending):
-    """P186, P52. After a kill of the daemon, a job gets ESTALE for good in a working folder below one of mode 0711, and from an
-    open file that a colleague has removed.
-
-    The servers want a signed handle for those. Only the daemon's cache has them, and the new daemon's is older. The job still
-    maps the old index, handles and all, but correct_cache() hands none over."""
+    """P52, P186: the servers want a handle below a folder of mode 0711, and for a file that a colleague has removed."""
     centre = lab.client("centre", user="0:0")
     centre.plain("mkdir -p home/me; chmod 711 home; echo one >home/me/file; chown -R 1000 home/me; seq 100000 >library")
     office = lab.client("office", user="1000:1000")
@@ -182,7 +177,6 @@ def test_an_edit_stays_newer_than_its_restamped_object_through_a_restart(lab, ca
     assert centre.plain("make -s; cat object").output == "new\n"
 
 
-@pytest.mark.known_bug("rights1", controls=["control"])
 @needs_root
 @UNLISTED_OR_NOT
 def test_a_job_below_a_folder_of_mode_711_outlasts_a_killed_daemon(lab, root, mode):  # noqa: F811
@@ -209,7 +203,7 @@ def kill_and_restart(client):
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("earlier", ["flock 9; flock -u 9", "true"], ids=["released", "control"])
 def test_a_shell_kills_only_the_holders_of_a_lost_lock(lab, earlier):
-    """P186, P189: one that has unlocked and keeps the file open, as an idle `sqlite3` does, is no holder."""
+    """P16, P89, P186: homes lie in such a folder."""
     office = lab.client("office")
     terminal = start_shell(office)
     terminal.type(f"sh -c 'exec 9>>other; {earlier}; expr 6 \\* 9; exec sleep 600' & idle=$!\n", "54\r\n")

@@ -2,6 +2,7 @@
 // in any order: none replaces a newer one.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -42,6 +43,8 @@ class Index {
   void set_home(Ino ino, Ino folder);
   // For the inode and the folders above it, as they were last known.
   std::vector<SignedHandle> handles_for(Ino ino) const;
+  // From a job that has outlasted a daemon, which was killed before it had saved its index.
+  void keep_handle(const SignedHandle& handle, Ino home);
 
   // Each of these does nothing unless the folder's inode has been put. A version is the folder's
   // content_version. put_listing() is false if the listing is too large to keep.
@@ -116,6 +119,7 @@ class Index {
   uint64_t end_ = 0;
   uint64_t compact_at_ = 0;
   uint64_t inode_count_ = 0;
+  std::map<Ino, std::pair<SignedHandle, Ino>> kept_handles_;
 };
 
 void Index::for_each_name(Ino folder, auto visit) const {

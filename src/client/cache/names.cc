@@ -51,13 +51,28 @@ Ino Index::home_of(Ino ino) const {
 std::vector<SignedHandle> Index::handles_for(Ino ino) const {
   std::vector<SignedHandle> handles;
   // A stale cache can hold a cycle.
-  for (size_t depth = 0; depth < kMaxPath && ino != Ino::root; depth++, ino = home_of(ino)) {
+  for (size_t depth = 0; depth < kMaxPath && ino != Ino::root; depth++) {
     const Node* found = node(ino);
-    if (!found) break;
-    const Inode& inode = found->inode;
-    if (inode.signature != 0) handles.push_back({ino, inode.version, inode.signature});
+    if (const auto kept = kept_handles_.find(ino);
+        kept != kept_handles_.end() &&
+        (!found || found->inode.version < kept->second.first.version)) {
+      handles.push_back(kept->second.first);
+      ino = kept->second.second;
+    } else if (found) {
+      const Inode& inode = found->inode;
+      if (inode.signature != 0) handles.push_back({ino, inode.version, inode.signature});
+      const Ino home = home_of(ino);  // which a fetch by number does not tell
+      ino = home == Ino::none && kept != kept_handles_.end() ? kept->second.second : home;
+    } else {
+      break;
+    }
   }
   return handles;
+}
+
+void Index::keep_handle(const SignedHandle& handle, Ino home) {
+  // No more than an index has inodes.
+  if (kept_handles_.size() < live_limit_ / sizeof(Node)) kept_handles_[handle.ino] = {handle, home};
 }
 
 // What the name leads to, and the latest version at which that is known to have been so.

@@ -81,7 +81,9 @@ bool vet(const AskWarnings& wish) {
                              [](const Subject& fact) { return fact.name.size() <= kMaxName; });
 }
 
-bool vet(const OutdatedInodes& some) { return some.inos.size() <= kInodesKeptOpenAtOnce; }
+bool vet(const OutdatedInodes& some) {
+  return some.inos.size() + some.handles.size() <= kInodesKeptOpenAtOnce;
+}
 
 // The others hold only numbers.
 bool vet(const auto&) { return true; }

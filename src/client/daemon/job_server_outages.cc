@@ -35,6 +35,8 @@ void JobServer::repeat_verdict(const JobPtr& job, Batch batch) {
 }
 
 void JobServer::handle(const JobPtr& job, OutdatedInodes outdated) {
+  for (const auto& [handle, home] : outdated.handles)
+    engine_.cache().index().keep_handle(handle, home);
   if (outdated.inos.empty()) return;
   for (const Ino ino : outdated.inos) engine_.cache().index().forget_inode(ino);
   const Charge charged = charge(job, kKiB + outdated.inos.size() * sizeof(Inode));

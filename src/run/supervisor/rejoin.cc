@@ -94,9 +94,40 @@ std::vector<Ino> inodes_in(const char* index) {
   }
 }
 
+// Below a folder that cannot be listed, and for a removed file, the servers want a signed handle.
+// The old daemon has gone, so its index stands still.
+std::vector<KeptHandle> handles_lacked_by(const CacheView& cache) {
+  using namespace layout;
+  const auto* const index = reinterpret_cast<const char*>(kIndexAddress);
+  const Header& header = at<Header>(index, 0);
+  std::vector<KeptHandle> handles;
+  for (const Ino ino : inodes_in(index)) {
+    const Node* const node = find_node(index, header.roots[header.generation % 2], ino);
+    if (!node || node->inode.signature == 0) continue;
+    const Inode& seen = node->inode;
+    if (Inode cached; !cache.find_inode(ino, cached) || cached.version < seen.version)
+      handles.push_back(
+          {{ino, seen.version, seen.signature}, seen.is_folder() ? seen.parent : node->home});
+  }
+  return handles;
+}
+
+template <class T>
+Status send_in_parts(Rejoined& joined, std::span<const T> rest,
+                     std::vector<T> OutdatedInodes::*field) {
+  while (!rest.empty()) {
+    const auto some = rest.first(std::min(rest.size(), kInosPerMessage));
+    OutdatedInodes message;
+    (message.*field).assign(some.begin(), some.end());
+    AHEAD_TRY(joined.client.socket.send(message));
+    rest = rest.subspan(some.size());
+  }
+  return {};
+}
+
 // A killed daemon's successor starts from an older copy of the cache. But a read of an open file is
 // no guess, and must not show the file as it was before the job's own saved write.
-Status correct_cache(Rejoined& joined) {
+Status correct_cache(Rejoined& joined, bool is_new_daemon) {
   const Result<Fd> file = joined.client.socket.open_index();
   AHEAD_TRY(file);
   void* const index = ::mmap(nullptr, kIndexBytes, PROT_READ, MAP_SHARED, file->get(), 0);
@@ -108,12 +139,10 @@ Status correct_cache(Rejoined& joined) {
     return !now.find_inode(ino, cached) ||
            (before.find_inode(ino, seen) && seen.version <= cached.version);
   });
+  const auto handles = is_new_daemon ? handles_lacked_by(now) : std::vector<KeptHandle>();
   ::munmap(index, kIndexBytes);
-  for (std::span rest(inos); !rest.empty();) {
-    const auto some = rest.first(std::min(rest.size(), kInosPerMessage));
-    AHEAD_TRY(joined.client.socket.send(OutdatedInodes{{some.begin(), some.end()}}));
-    rest = rest.subspan(some.size());
-  }
+  AHEAD_TRY(send_in_parts<KeptHandle>(joined, handles, &OutdatedInodes::handles));
+  AHEAD_TRY(send_in_parts<Ino>(joined, inos, &OutdatedInodes::inos));
   AHEAD_TRY(ask<ClientStatus>(joined, AskStatus{}));  // by then it has dealt with those
   return {};
 }
@@ -134,7 +163,7 @@ Result<Rejoined> try_to_rejoin(const Parting& parting) {
   if (now.cluster != before.cluster || now.user.uid != before.user.uid || now.has_gone_back)
     return Error{EIO, "the client daemon has come back with another share, user or history"};
   if (!parting.is_fenced) AHEAD_TRY(settle_batches(parting, joined));
-  AHEAD_TRY(correct_cache(joined));
+  AHEAD_TRY(correct_cache(joined, now.segments_folder != before.segments_folder));
   // The daemon may have been replaced once more.
   if (!joined.client.attach_supervisor()) return Error{EAGAIN};
   const std::optional<MountEntry> still = live_mount(parting.mount);

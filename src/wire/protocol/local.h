@@ -209,11 +209,21 @@ struct OpenFiles {
   AHEAD_ADDED_FIELDS(is_saved_up_to_mark, is_mark)
 };
 
+// What a job has of an earlier daemon's cache, and the servers may ask for.
+struct KeptHandle {
+  SignedHandle handle;
+  Ino home{};  // a folder that it was in, if that is known
+
+  AHEAD_FIELDS(handle, home)
+};
+
 // The job may have seen later versions of these than the cache has. Unanswered.
 struct OutdatedInodes {
   std::vector<Ino> inos;
+  std::vector<KeptHandle> handles;  // that the cache lacks
 
   AHEAD_FIELDS(inos)
+  AHEAD_ADDED_FIELDS(handles)
 };
 
 // Every Batch gets one Verdict, in order, across reconnects and failovers. By the time the job has
