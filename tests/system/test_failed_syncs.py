@@ -29,38 +29,25 @@ MOVER = """
 """
 
 
-@pytest.mark.known_bug("review4", controls=["control"])
 @needs_root
 @pytest.mark.lab(leases=False, seconds=100)
 @pytest.mark.parametrize("threads", ["two", "control"])
 def test_a_failed_fsync_is_told_to_the_thread_that_called_it(lab, threads):
-    """P102, P22, P23: a local `fsync` returns only when the disk has the file, a move never loses both copies even if the local
-    disk fails, and a local effect that fails does so at its own call.
-
-    One thread moves files from the share to a disk whose write-back fails, and removes an original only if `fsync` has
-    succeeded. Another syncs a log on a sound disk. The log's `fsync` gets the error, the copy's returns 0, and the original is
-    removed. A pool of threads that only move files loses them too. With `--wait` none is lost.
-
-    The kernel reports the error once, to the supervisor, who rolls the process back and leaves it in Process::sync_error. The
-    next `fsync` of any local file by any thread takes that (take_sync_error() in LocalOps::sync)."""
+    """P102, P22, P23. One thread moves files to a disk whose write-back fails, and removes an original only if `fsync` has
+    succeeded. Another syncs a log on a sound disk."""
     client = lab.client("client", "60ms")
     client.run("for n in $(seq 60); do head -c 20k /dev/urandom >f$n; done; ls -l; cat f* >/dev/null")
     with Disk(lab, lab.scratch / "thin") as disk:
         disk.fail_new_blocks()
         job = client.run(python(lab, f"    GOOD, BAD, LOGS = '{lab.scratch}', '{disk.path}', {threads == 'two'}{MOVER}"))
-    assert job.stats["processes_rolled_back"] > 0
     assert (len(os.listdir(client.mount)), job.output) == (60, "")
 
 
-@pytest.mark.known_bug("review4", controls=["control"])
 @needs_root
 @pytest.mark.lab(leases=False, seconds=100)
 @pytest.mark.parametrize("colleague", ["busy", "control"])
 def test_a_failed_fsync_fails_again_after_a_wrong_guess(lab, colleague):
-    """The same promises, with one thread. It reads a file of the share between its write and its `fsync`.
-
-    The call that is made again takes Process::sync_error. If the read before it was a wrong guess, the process goes back once
-    more, and its third `fsync` returns 0."""
+    """The same with one thread, which reads a file of the share between its write and its `fsync`."""
     client, near = lab.client("client", "100ms"), lab.client("near")
     client.run(
         "mkdir status; for n in $(seq 60); do head -c 20k /dev/urandom >f$n; echo >status/$n; done; ls -lR; cat f* status/*"
@@ -82,6 +69,34 @@ def test_a_failed_fsync_fails_again_after_a_wrong_guess(lab, colleague):
                     except OSError: continue
                 os.unlink(f"f{{n}}")"""))
     assert len(list(client.mount.glob("f*"))) == 60
+
+
+FLUSHES = {
+    "fsync": "os.fsync(file)",
+    "fdatasync": "os.fdatasync(file)",
+    "O_SYNC": "os.write(os.open(path, os.O_WRONLY | os.O_SYNC), data)",
+    "O_DSYNC": "os.write(os.open(path, os.O_WRONLY | os.O_DSYNC), data)",
+    "RWF_SYNC": "os.pwritev(file, [data], 0, os.RWF_SYNC)",
+    "RWF_DSYNC": "os.pwritev(file, [data], 0, os.RWF_DSYNC)",
+    "plain": "os.write(file, data)",
+}
+
+
+@needs_root
+@pytest.mark.lab(leases=False, seconds=100)
+@pytest.mark.parametrize("flush, folder", [*((flush, "ordinary") for flush in FLUSHES), ("fsync", "declared")])
+def test_every_way_to_sync_tells_of_a_failed_write_back(lab, flush, folder):
+    client = lab.client("client", "100ms")
+    client.run("head -c 20k /dev/urandom >original; ls -l; cat original >/dev/null")
+    with Disk(lab, lab.scratch / "thin") as disk:
+        (disk.path / "folder").mkdir(), disk.sync(), disk.fail_new_blocks()
+        job = client.run(python(lab, f"""
+            path, data = "{disk.path}/folder/copy", open("original", "rb").read()
+            file = os.open(path, os.O_WRONLY | os.O_CREAT)
+            os.write(file, data)
+            try: {FLUSHES[flush]}; open("synced", "w")
+            except OSError: print("failed")"""), *([f"--private={disk.path}/folder"] if folder == "declared" else []))
+    assert (job.output, (client.mount / "synced").exists()) == (("", True) if flush == "plain" else ("failed\n", False))
 
 
 @needs_root

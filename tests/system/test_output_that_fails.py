@@ -14,16 +14,10 @@ from harness.terminal import Terminal
 from stream_rig import AHEAD, ahead_or_waiting, started, with_original
 
 
-@pytest.mark.known_bug("term2", controls=["control-plain", "control-SIGHUP ignored"])
 @pytest.mark.parametrize("setting", ["", "trap '' HUP;"], ids=["plain", "SIGHUP ignored"])
 @ahead_or_waiting
 def test_a_file_is_not_removed_when_the_terminal_that_was_to_get_its_copy_is_hung_up(lab, flags, setting):
-    """P1, P22, P23. Plain `ahead run`, with a terminal as its output, as under `ssh -t`. The terminal takes some 70 KB of 2 MB
-    and is then hung up. In a run that waits `cat` fails. In a job it has succeeded, `rm` waits only until the backlog is
-    dropped, and the status is 0.
-
-    A terminal is trusted with 4 MiB without a checkpoint, and note_broken() notes a loss only for relayed streams that are no
-    terminals."""
+    """P1, P22, P23. As under `ssh -t`, the terminal takes a little of 2 MB and is then hung up."""
     office, centre = with_original(lab)
     terminal = Terminal([AHEAD, "run", *flags, "--", "sh", "-c", f"{setting} cat original && rm original"], office.mount, {})
     terminal.expect("1000\r\n"), time.sleep(2), os.close(terminal.master)
@@ -39,14 +33,9 @@ def listener(receive_buffer=None):
     return server, server.getsockname()[1]
 
 
-@pytest.mark.known_bug("term3", controls=["control"])
 @ahead_or_waiting
 def test_a_peers_reset_is_not_turned_into_a_clean_end(lab, flags):
-    """P1, P23. The peer reads one byte of each upload and crashes. In a run that waits, a write or the next read fails. In a
-    job every write succeeds and the read gives a clean end, so the original is removed.
-
-    The supervisor's `send` of a later piece of a group uses up the socket's ECONNRESET. Streams::write_gathered() may refuse
-    only the first piece, and so drops the error in note_broken()."""
+    """P1, P23. The peer reads one byte of each upload and crashes, so a write or the next read must fail."""
     office, _ = with_original(lab, "head -c 1000000 /dev/urandom")
     office.run("for i in $(seq 20); do cp original copy$i; done; cat copy* >/dev/null; rm original; ls -l")
     server, port = listener()
@@ -62,14 +51,9 @@ def test_a_peers_reset_is_not_turned_into_a_clean_end(lab, flags):
     assert len(result.output.split()) == 20, result.errors
 
 
-@pytest.mark.known_bug("term4", controls=["control"])
 @pytest.mark.parametrize("flags, is_cut", [((), True), (("--wait",), True), ((), False)], ids=["outage", "waiting", "control"])
 def test_a_timeout_does_not_run_while_its_question_is_held(lab, flags, is_cut):
-    """P1, P29: "the poll must not miss, or time the answer to, something that has not left yet". The link is cut for 3 s. The
-    question comes out afterwards and is answered within 0.1 s, but `read -t 2` has timed out already, and the file is removed.
-
-    poll_once() sleeps first and waits for held output only before it returns. await_held_streams() leaves out inherited
-    streams."""
+    """P1, P29. The link is cut for 3 s, and the question is answered within 0.1 s of being shown."""
     office, centre = with_original(lab, "echo only copy")
     script = (
         'echo ready; read; test -e original; echo "Keep it?"; if read -t 2; then echo kept; else rm original; echo removed; fi'
@@ -85,14 +69,24 @@ def test_a_timeout_does_not_run_while_its_question_is_held(lab, flags, is_cut):
         assert job.stdout.readline() == b"kept\n" and (centre.mount / "original").exists()
 
 
-@pytest.mark.known_bug("term5", controls=["control"])
+@pytest.mark.parametrize("verb", ["run", "shell"])
+@pytest.mark.parametrize("wait", ["assert select.select([0], [], [], 3)[0]", "signal.alarm(3)"], ids=["select", "alarm"])
+def test_nor_does_one_run_while_its_question_is_held_for_a_terminal(lab, verb, wait):
+    office, _ = with_original(lab, "echo")
+    program = script_file(lab, f"""import os, select, signal
+print("ready"), os.read(0, 9), os.mkdir("change"), print("Keep it?")
+{wait}
+os.read(0, 9), signal.alarm(0), print("kept")""")
+    terminal = Terminal([AHEAD, verb, "--", *PYTHON.split(), str(program)], office.mount, {})
+    terminal.expect("ready"), office.link("--cut"), threading.Timer(4, office.link, ["--heal"]).start()
+    terminal.type("\n", "Keep it?"), terminal.type("yes\n", "kept")
+    assert os.waitpid(terminal.pid, 0)[1] == 0
+
+
 @pytest.mark.parametrize("step", ["os.ftruncate(9, 0)", "os.write(remover, b'original')", "os.truncate('original', 0)"],
                          ids=["inherited file", "running plain program", "control"])
 def test_an_original_outlasts_a_reader_that_never_takes_its_relayed_copy(lab, step):
-    """P152, P246. The reader takes nothing of 2 MB and leaves. The original is destroyed all the same, and the status is 0.
-
-    FileOps::truncate() passes the call with no roles, so it skips wait_until_streams_drained(). A plain program that is running
-    already, and was not given the relayed stream, does not end the relaying."""
+    """P152, P246. The reader takes nothing of 2 MB and leaves."""
     office, centre = with_original(lab)
     program = script_file(lab, f"""import os, subprocess as s, time
 xargs = s.Popen(["setpriv", "xargs", "-r", "rm"], stdin=s.PIPE, stdout=s.DEVNULL, stderr=s.DEVNULL)
@@ -106,13 +100,10 @@ xargs.communicate()""")
     assert centre.plain("cat original | wc -l", status=None).output == "300000\n", result.output
 
 
-@pytest.mark.known_bug("term6", controls=["control-tcp", "control-unix"])
 @pytest.mark.parametrize("family", ["tcp", "unix"])
 @ahead_or_waiting
 def test_the_count_of_unsent_bytes_includes_those_that_are_held(lab, flags, family):
-    """P1, P22. Asking SIOCOUTQ until it is 0 is the usual way to learn that a peer has everything. The peer reads nothing, but
-    the job gets 0 at once, says "delivered" and removes the original. FileOps::control() takes TIOCOUTQ for a question that
-    needs no wait."""
+    """P1, P22. Asking SIOCOUTQ until it is 0 is the usual way to learn that a peer has everything. This one reads nothing."""
     office, centre = with_original(lab, "head -c 60000 /dev/urandom")
     if family == "tcp":
         server, port = listener(receive_buffer=4096)
@@ -134,13 +125,10 @@ print("not delivered")""")
         assert (job.finish().output, (centre.mount / "original").exists()) == ("not delivered\n", True)
 
 
-@pytest.mark.known_bug("term7", controls=["control"])
 @pytest.mark.parametrize("look", ["os.read(0, 9)", "peer.recv(9)", "door.accept()", "select.select([0], [], [], 0)[0][0]"],
                          ids=["pipe", "tcp", "accept", "control"])
 def test_a_read_that_finds_nothing_follows_the_change_before_it(lab, look):
-    """P1, P20. The job raises a flag and then reads without blocking. An outsider writes and then looks for the flag. Each
-    misses the other. That was mended for `poll` and FIONREAD (order6), but await_input() gives EAGAIN without
-    await_unseen_steps()."""
+    """P1, P20. The job raises a flag and reads without blocking. An outsider writes and looks for the flag."""
     office, centre = lab.client("office"), lab.client("centre")
     office.run("ls -a")
     server, port = listener()
@@ -163,11 +151,9 @@ except (BlockingIOError, IndexError): print("nothing")""",
             assert job.stdout.readline() == b"found\n" or has_seen_flag
 
 
-@pytest.mark.known_bug("term7", controls=["control"])
 @ahead_or_waiting
 def test_nor_does_it_miss_the_processs_own_write_to_an_inherited_pipe(lab, flags):
-    """P1. No outsider is needed where a job inherits both ends, as of make's job server: a byte that has just been written
-    gives EAGAIN."""
+    """P1. A job may inherit both ends, as of make's job server."""
     office, _ = with_original(lab, "echo")
     reader, writer = os.pipe2(os.O_NONBLOCK)
     program = f"import os; os.stat('original'), os.write({writer}, b'+'), print(os.read({reader}, 1))"
@@ -175,16 +161,10 @@ def test_nor_does_it_miss_the_processs_own_write_to_an_inherited_pipe(lab, flags
         assert job.communicate(timeout=60) == (b"b'+'\n", b"")
 
 
-@pytest.mark.known_bug("term16", controls=["control-standard error", "control-a network peer"])
 @pytest.mark.parametrize("ok", [">&2", ">&3"], ids=["standard error", "a network peer"])
 @ahead_or_waiting
 def test_an_ok_follows_the_saving_of_standard_output_on_the_share(lab, flags, ok):
-    """P1, P2, P150. `ahead run -- sh -c 'cat original; echo ok >&2' >copy`, on the share. `cat` has closed the file, so in a
-    run that waits it is saved. In a job "ok" comes a round trip sooner, and a colleague who then opens the file finds it empty.
-
-    Streams::make() writes the file through the mount, which saves in the background, and goes on to other streams.
-    save_to_share() comes only before a local change, or at the end of the release. A close of an inherited file is not
-    noted."""
+    """P1, P2, P150. `cat` has closed the file, so a colleague who hears "ok" finds it saved."""
     office, centre = with_original(lab, "echo data")
     server, port = listener()
     script = f"exec 3<>/dev/tcp/127.0.0.1/{port}; echo ready >&2; read; cat original; echo ok {ok}"
@@ -195,12 +175,9 @@ def test_an_ok_follows_the_saving_of_standard_output_on_the_share(lab, flags, ok
         assert (centre.mount / "copy").read_text() == "data\n"
 
 
-@pytest.mark.known_bug("term16", controls=["control"])
 @ahead_or_waiting
 def test_an_upload_that_was_acknowledged_is_not_lost_in_an_outage(lab, flags):
-    """P2, P12. The same on a cut link. The job stores what a peer sends, checks its `close`, and tells the peer "saved" within
-    10 ms. The write is never saved: the job ends with 125 after the client's patience, and a colleague appends before the link
-    is back."""
+    """P2, P12. The job stores what a peer sends, checks its `close`, and tells the peer "saved"."""
     office, centre = lab.client("office", "20ms", settings=['patience = "5s"']), lab.client("centre")
     server, port = listener()
     program = script_file(lab, f"""import os, socket
@@ -215,11 +192,9 @@ os.write(1, peer.recv(99)), os.close(1), peer.send(b"saved")""")
     assert answer != b"saved" or "only copy" in centre.plain("cat upload").output
 
 
-@pytest.mark.known_bug("term16", controls=["control"])
 @ahead_or_waiting
 def test_so_does_the_screen_follow_a_file_that_a_plain_program_has_had(lab, flags):
-    """P150. No inherited file is needed: once a plain program such as `sudo` has run with a script's log open, that log is
-    written in the same way."""
+    """P150. Once a plain program such as `sudo` has run with a script's log open, that log is written through the mount."""
     office, centre = with_original(lab, "echo data")
     script = "exec 3>copy; setpriv true; echo ready; read; cat original >&3; echo ok; read"
     terminal = Terminal([AHEAD, "shell", *flags, "--", "bash", "-c", script], office.mount, {})
@@ -229,12 +204,9 @@ def test_so_does_the_screen_follow_a_file_that_a_plain_program_has_had(lab, flag
     assert copy == "data\n"
 
 
-@pytest.mark.known_bug("term17", controls=["control"])
 @ahead_or_waiting
 def test_output_to_a_socket_whose_reader_has_shut_it_down_fails(lab, flags):
-    """P1, P23. Standard output is a Unix socket whose reader stopped receiving before the job began. No `write` could succeed,
-    but `cat` does, and the original is removed. examine() goes by `poll`, which does not tell of that, and standard output
-    takes no checkpoint."""
+    """P1, P23. No poll foretells that this write fails."""
     office, centre = with_original(lab, "echo only copy")
     ours, theirs = socket.socketpair()
     ours.shutdown(socket.SHUT_RD)
@@ -242,11 +214,9 @@ def test_output_to_a_socket_whose_reader_has_shut_it_down_fails(lab, flags):
         assert (job.wait(60), (centre.mount / "original").exists()) == (128 + signal.SIGPIPE, True)
 
 
-@pytest.mark.known_bug("term13", controls=["control"])
 @ahead_or_waiting
 def test_a_close_that_lingers_stops_no_other_process(lab, flags):
-    """P24. One process closes a socket with SO_LINGER, whose peer reads nothing. Its `close` returns at once, and every other
-    process of the job stands still for the 10 s instead. Releaser::retire() makes the last close with the job's lock held."""
+    """P24. One process closes a socket with SO_LINGER, whose peer reads nothing."""
     office, _ = with_original(lab, "head -c 60000 /dev/urandom")
     server, port = listener(receive_buffer=4096)
     program = script_file(lab, f"""import socket, struct
@@ -262,10 +232,9 @@ peer.close()""")
     assert max(later - earlier for earlier, later in zip(times, times[1:])) < 5
 
 
-@pytest.mark.known_bug("term18", controls=["control"])
 @ahead_or_waiting
 def test_a_unix_sockets_peer_is_told_the_writers_pid(lab, flags):
-    """P1, P26. A server that asks for credentials, as journald does, gets the supervisor's pid with each write that was held."""
+    """P1, P26. journald asks for credentials."""
     office, _ = with_original(lab, "echo")
     server = socket.socket(socket.AF_UNIX)
     server.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1), server.bind(str(lab.scratch / "socket")), server.listen()

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, Job, ahead, eventually, local
-from harness.stale import PAUSE, Stale, await_rest, proc_file, processes, run_ahead, supervisor_of
+from harness.stale import PAUSE, await_rest, proc_file, processes, run_ahead, supervisor_of
 
 MAKE = "mkdir dir; echo small >dir/small; for n in 1 2 3; do head -c 300000 /dev/urandom >dir/$n; done"
 SUMS = "md5sum dir/*"
@@ -281,25 +281,6 @@ def test_a_log_on_a_disk_that_fills_up_has_its_room_reserved(lab):
         job.finish()
         assert log.read() == (office.mount / "dir/1").read_bytes()
     assert job.stats["processes_rolled_back"] == 0
-
-
-@pytest.mark.parametrize("flush", ["os.fsync(file)", "os.write(os.open(path, os.O_WRONLY | os.O_SYNC), b'x')",
-                                   "os.write(os.open(path, os.O_WRONLY | os.O_DSYNC), b'x')",
-                                   "os.pwritev(file, [b'x'], 0, os.RWF_SYNC)", "os.pwritev(file, [b'x'], 0, os.RWF_DSYNC)",
-                                   "os.write(file, b'x')"],
-                         ids=["fsync", "O_SYNC", "O_DSYNC", "RWF_SYNC", "RWF_DSYNC", "plain"])
-def test_the_error_of_a_held_sync_reaches_the_program(lab, flush):
-    """Only the supervisor's fsync fails, as the kernel reports an error of write-back only once."""
-    local("""echo '#include <errno.h>\nint fsync(int fd) { errno = EIO; return -1; }' | cc -shared -fPIC -xc -o shim.so -
-        : >file""", lab.scratch)
-    stale = Stale(lab, f"""{PAUSE}; LD_PRELOAD= {PYTHON} -c "import os; path = '{lab.scratch}/file'; open('calm').read()
-file = os.open(path, os.O_WRONLY); os.write(file, b'first')
-try: {flush}; open('synced', 'w')
-except OSError as error: print(error.strerror)" """, env={"LD_PRELOAD": str(lab.scratch / "shim.so")})
-    stale.office.link("--heal")
-    fails = flush != "os.write(file, b'x')"
-    assert stale.job.finish().output == ("Input/output error\n" if fails else "")
-    assert (stale.centre.mount / "synced").exists() != fails
 
 
 def test_a_flag_on_the_share_is_not_saved_before_the_local_data_behind_it(lab):

@@ -33,6 +33,7 @@ struct CopiedOutput {
   // would have lost. Its writer believes in a copy, so the job ends before it destroys anything.
   std::atomic<Position> first_lost;
   uint64_t lost_bytes;
+  uint64_t lost_bits;  // of those streams, and of any in step whose backlog has been lost
 
   uint64_t batches_in_step;  // with standard output that went through no copier
 

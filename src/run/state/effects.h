@@ -1,5 +1,5 @@
 // The one rule for the outside: an effect on anything that is neither the share nor the job's own
-// is a guess. The process is told at once that its write, creation or fsync has worked. The
+// is a guess. The process is told at once that its write or creation has worked. The
 // supervisor makes the effect once the server has passed everything before it, and if it then comes
 // out otherwise (ENOSPC, EEXIST, EPIPE, a full pipe), that is an ordinary rollback. The process
 // makes the same call again, waits this time, and gets its answer from the kernel.
@@ -49,7 +49,7 @@ enum class Risk : uint8_t {
   unguarded,
   // Whether it will work can be found out without doing it, as fallocate tells of a write.
   testable,
-  // Only doing it tells: a creation, a rename, an fsync, a datagram.
+  // Only doing it tells: a creation or a rename.
   decisive,
   // It only verifies something that the process has read, so it leaves nothing irreversible behind.
   check,

@@ -332,7 +332,6 @@ struct Process {
   } effect_checkpoints;
   // An effect has failed, so it makes the next few directly, and gets the kernel's own answer.
   uint32_t effects_to_wait_for = 0;
-  std::atomic<int> sync_error = 0;  // of the fsync that it was rolled back for
   Position last_record = 0;
   uint32_t effects = 0;       // a count, which is only compared
   Position first_effect = 0;  // since its checkpoint

@@ -105,7 +105,6 @@ struct Output : Writing {
     change_local,  // makes its mutation
     open_local,    // only opens the file; a creation or truncation may open it too
     close_local,
-    sync_local,
     check_names,  // that a folder has just the names in its mutation's data, each ending in a zero
     lock_local,   // takes, frees or tests a lock: see run/state/local_locks.h
     check_local,  // repeats the looks that are anchored at it
@@ -113,7 +112,6 @@ struct Output : Writing {
 
   Action action;
   Risk risk;
-  bool is_sync;    // the kernel reports its error only once, so the program is given ours
   bool is_made;    // by the supervisor, which may have to stop in the middle of a batch
   Position group;  // the first effect of its group, if it is a guess
   Sink* sink;      // null for a check or a close

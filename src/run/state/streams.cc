@@ -65,7 +65,8 @@ StreamBuffer StreamBuffer::of(int fd, mode_t type) {
     const uint64_t half = std::max(0L, sys(SYS_fcntl, fd, F_GETPIPE_SZ)) / 2;
     return {half - std::min<uint64_t>(half, kPage), static_cast<uint64_t>(unread)};
   }
-  if (!S_ISSOCK(type)) return {.capacity = kAtomicWrite};
+  // A pseudo-terminal takes 19 KiB of lines, and does not tell how much it has.
+  if (!S_ISSOCK(type)) return {.capacity = 16 * kKiB};
   // Half of a socket's buffer is for the kernel's own bookkeeping.
   sys(SYS_ioctl, fd, SIOCOUTQ, &unread);
   return {static_cast<uint64_t>(socket_option(fd, SO_SNDBUF)) / 2, static_cast<uint64_t>(unread)};

@@ -15,6 +15,7 @@
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/sessions.h"
+#include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
@@ -116,6 +117,7 @@ long become_real(PlainKind kind, const char* const* arguments, WorkingFolder& cw
     uncounted.shared = nullptr;
     forget(fd, uncounted);
   }
+  AHEAD_PASS(stop_relaying_copies());
   AHEAD_PASS(wait_until_files_committed(kReason));
   if (job().copied.first_lost != 0) die(kRelayedOutputLost);
   if (cwd.ino != Ino::none) AHEAD_PASS(await_daemon());

@@ -252,6 +252,8 @@ long FileOps::control(int fd, unsigned request, long argument) const {
   }
   if (request == FIONREAD)
     AHEAD_PASS(await_held_streams() ?: await_unseen_steps() ?: await_true_input(fd));
+  // A sender asks this until it is 0, to learn that everything has been taken.
+  if (request == TIOCOUTQ) AHEAD_PASS(await_shown_output());
   if (only_asks(request)) return call_now(call);
   // A terminal's new modes must not apply to earlier output.
   AHEAD_PASS(wait_until_committed("ioctl"));

@@ -237,7 +237,7 @@ class LocalOps final : public SeekableOps {
     AHEAD_PASS(expose(descriptor(fd).id));
     return resize_local(fd, descriptor(fd), size);
   }
-  long sync(int fd) const override { return take_sync_error() ?: sync_local(fd, descriptor(fd)); }
+  long sync(int fd) const override { return sync_local(fd, descriptor(fd)); }
 
   long read_names(int fd, std::span<char> buffer, uint64_t& offset) const override {
     if (descriptor(fd).proc.lists_ids()) return list_proc_folder(fd, buffer, offset);
@@ -300,7 +300,7 @@ constexpr LocalOps kLocalOps;
 }  // namespace
 
 long FileOps::truncate(int fd, int64_t size) const {
-  return pass(syscall_args(SYS_ftruncate, fd, size), "", "ftruncate");
+  return pass(syscall_args(SYS_ftruncate, fd, size), "f", "ftruncate");
 }
 
 long FileOps::allocate(int fd, int mode, uint64_t offset, uint64_t length) const {

@@ -227,7 +227,10 @@ long await_input(const SyscallArgs& call, bool nonblocking) {
   if (sys(SYS_poll, &input, 1, 0) != 0 || may_not_need_input(call)) return 0;
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
   if (flags < 0 || (flags & O_ACCMODE) == O_WRONLY) return 0;
-  if (nonblocking || flags & O_NONBLOCK) return -EAGAIN;
+  if (nonblocking || flags & O_NONBLOCK) {
+    // The kernel's own answer will do then, since the process is committed.
+    return has_unseen_steps() && is_fed_by_outsiders(fd) ? await_unseen_steps() : -EAGAIN;
+  }
   // While one thread is in the call itself, the others cannot run ahead.
   if (!program().is_threaded() || times_out(fd)) return 0;
   return sleep_until_ready(input);
@@ -278,7 +281,10 @@ long pass_to_process(const SyscallArgs& call, size_t which, Translation& transla
 }
 
 long await_unguarded_writes() {
-  const Position unguarded = actor().antecedents.undated_write;
+  // Output to an inherited file of the share is saved only after the checkpoints have gone.
+  const Position unguarded =
+      std::max(actor().antecedents.undated_write,
+               std::min<Position>(job().journal.last_on_mount, actor().horizon));
   const bool must_wait =
       unguarded > job().journal.released || (program().took_local_locks && !is_committed());
   return must_wait ? wait_until_committed(kVisibleClose, unguarded) : 0;

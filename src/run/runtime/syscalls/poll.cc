@@ -1,5 +1,6 @@
 #include "run/runtime/syscalls/poll.h"
 
+#include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/shared_signals.h"
@@ -123,7 +124,7 @@ bool may_have_polled_child_signal() {
 long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, PipeEdge* edges) {
   const std::span<pollfd> theirs = scratch<pollfd>(fds.size());
   long ready = 0;
-  bool any_pipe = false, any_theirs = false, must_order = false;
+  bool any_pipe = false, any_theirs = false, must_order = false, times_answer = false;
   for (size_t i = 0; i < fds.size(); i++) {
     const Kind kind = descriptor(fds[i].fd).kind;
     if (kind == Kind::pipe && descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
@@ -142,11 +143,12 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     const bool wants_input = fds[i].events & (POLLIN | POLLRDNORM | POLLPRI | POLLRDHUP);
     const long has_input = fds[i].events & (POLLIN | POLLRDNORM) ? await_early_input(fds[i].fd) : 0;
     AHEAD_PASS(has_input);
-    must_order =
-        must_order ||
-        (wants_input && !has_input && has_unseen_steps() &&
-         (edges && i == 0 ? has_outside_members(fds[i].fd) : is_fed_by_outsiders(fds[i].fd)));
+    const bool is_timed = timeout && !has_passed(timeout) && last_unshown_output();
+    if (wants_input && !has_input && (is_timed || (!must_order && has_unseen_steps())) &&
+        (edges && i == 0 ? has_outside_members(fds[i].fd) : is_fed_by_outsiders(fds[i].fd)))
+      must_order = true, times_answer |= is_timed;
   }
+  if (times_answer) AHEAD_PASS(await_shown_output());
   if (any_theirs) AHEAD_PASS(await_held_streams());
   if (any_theirs && held_signals()) ready += poll_now(theirs) > 0;
   const bool may_sleep = ready == 0 && !has_passed(timeout);
@@ -240,6 +242,13 @@ long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeva
   const long result = sys_pselect6(count, in, out, urgent, &left, nullptr);
   *timeout = {left.tv_sec, left.tv_nsec / 1000};
   return result;
+}
+
+long sys_set_alarm(const SyscallArgs& call) {
+  const bool may_start =
+      call.number == SYS_alarm ? call.arguments[0] != 0 : call.arguments[0] == ITIMER_REAL;
+  if (may_start) AHEAD_PASS(await_question(STDIN_FILENO));
+  return sys_set_timer(call);
 }
 
 // These are trapped only so that freezing a thread does not cut its sleep short.

@@ -217,21 +217,12 @@ long sys_listen(int fd, int backlog) {
 long sys_sendto(const SyscallArgs& call) {
   const long* a = call.arguments;
   const int fd = static_cast<int>(a[0]);
-  const bool as_write =
-      !a[4] && a[2] > 0 && !(static_cast<int>(a[3]) & ~(MSG_NOSIGNAL | MSG_DONTWAIT));
   const std::span bytes(reinterpret_cast<const char*>(a[1]), static_cast<size_t>(a[2]));
   if (const long own = a[4] ? kUseMount : send_own(fd, bytes, static_cast<int>(a[3]));
       own != kUseMount)
     return own;
   AHEAD_PASS(require_socket(fd));
   AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5])));
-  // One of this size is held whole or not at all.
-  if (struct stat status; as_write && bytes.size() <= kAtomicWrite && !is_committed() &&
-                          descriptor(fd).kind == Descriptor::Kind::outside &&
-                          sys(SYS_fstat, fd, &status) == 0 && S_ISSOCK(status.st_mode)) {
-    const long held = hold_stream_write(fd, descriptor(fd), bytes);
-    if (held != kMustWait) return held;
-  }
   return use_socket(call, a[3] & MSG_DONTWAIT);
 }
 

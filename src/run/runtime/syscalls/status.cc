@@ -16,6 +16,7 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/other_processes.h"
 #include "run/runtime/vfs/running_programs.h"
+#include "run/runtime/vfs/streams.h"
 #include "run/runtime/vfs/xattrs.h"
 #include "wire/local/watch_probe.h"
 #include "wire/protocol/by_inode.h"
@@ -221,6 +222,7 @@ long read_local_xattrs(const SyscallArgs& call, const Target& target, bool lists
 }  // namespace
 
 long sys_fstat(int fd, struct stat* status) {
+  AHEAD_PASS(await_question(fd));
   Target target;
   AHEAD_PASS(find_descriptor(fd, target));
   AHEAD_PASS(get_status(target));
@@ -230,6 +232,7 @@ long sys_fstat(int fd, struct stat* status) {
 long sys_newfstatat(int base, const char* path, struct stat* status, int flags) {
   if (flags & ~(AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE))
     return -EINVAL;
+  if (flags & AT_EMPTY_PATH) AHEAD_PASS(await_question(base));
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   AHEAD_PASS(get_status(target));

@@ -125,6 +125,11 @@ long stop_relaying_before_unseen_writes(int fd) {
   if (struct stat status; !is_file(fd) && (stat_without_asking(fd, status) < 0 ||
                                            !S_ISREG(status.st_mode) || status.st_nlink == 0))
     return 0;
+  return stop_relaying_copies();
+}
+
+long stop_relaying_copies() {
+  if (!job().copied.relays_copies) return 0;
   {
     const JobLock lock;
     job().copied.is_bypassed = true;

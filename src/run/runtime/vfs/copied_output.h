@@ -27,6 +27,8 @@ long stop_relaying_if_handed_over(int fd);
 // Before a file is left open to stores or asynchronous writes, which no call announces. They could
 // overwrite what relayed output is a copy of, so from then on output is in step again.
 long stop_relaying_before_unseen_writes(int fd);
+// The same before a plain program starts, which may be told to destroy anything at any time.
+long stop_relaying_copies();
 
 // Before a write to an inherited descriptor. One that overwrites a file waits for a slow reader of
 // relayed output, and ends the job if that has gone.

@@ -227,6 +227,4 @@ bool share_has_room() {
          space.f_bavail * space.f_bsize >= kDiskReserveBytes + kShareRoomMargin;
 }
 
-long take_sync_error() { return -actor().sync_error.exchange(0); }
-
 }  // namespace ahead::run

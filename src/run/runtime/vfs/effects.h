@@ -69,8 +69,4 @@ long with_all_room(auto call) {
 // it.
 bool share_has_room() REQUIRES_JOB_LOCK;
 
-// The error of a held fsync that this process was rolled back for, or 0. The kernel reports an
-// error of write-back only once, and the supervisor has had it.
-long take_sync_error();
-
 }  // namespace ahead::run

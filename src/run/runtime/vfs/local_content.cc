@@ -453,33 +453,14 @@ long resize_local(int fd, const Descriptor& file, uint64_t size) {
   return sys(SYS_ftruncate, fd, size);
 }
 
+// The kernel tells of a failed write-back only once, so this is never held, and no rollback may go
+// back to before it.
 long sync_local(int fd, const Descriptor& file) {
   if (file.flags() & O_PATH) return -EBADF;
-  if (must_hold(file)) {
-    LocalView view;
-    File* subject;
-    const long held =
-        view.add_descriptor(fd, file.id, file.zone, file.may_write() && !opened_by_supervisor(file),
-                            subject)
-            ?: view.run([&]() REQUIRES_JOB_LOCK -> long {
-                // The supervisor may have to open the file again, which its mode may forbid by
-                // then.
-                const Overlay::Node* node = job().overlay.find(subject->ino);
-                const mode_t mode = node ? node->now.mode : subject->status.st_mode;
-                if (!subject->is_writable && !opened_by_supervisor(file) && !(mode & S_IRUSR))
-                  return kMustWait;
-                const Risk risk = is_private(file) ? Risk::none : Risk::decisive;
-                AHEAD_PASS(view.prepare(nullptr, kAnybody, risk));
-                LocalChange& change = view.record(Action::sync_local, {}, subject, risk);
-                change.is_sync = true;
-                return finish(change, file), 0;
-              });
-    if (held != kMustWait) return held;
-    AHEAD_PASS(wait_until_files_committed("fsync"));
-  }
+  if (must_hold(file)) AHEAD_PASS(wait_until_files_committed("fsync"));
   AHEAD_PASS(replace_stand_in(fd));
   if (file.zone == Zone::temporary) AHEAD_PASS(sync_redo_log());
-  return call_unlocked(syscall_args(SYS_fsync, fd));
+  return wait_until_committed("fsync") ?: call_on_files(syscall_args(SYS_fsync, fd));
 }
 
 long size_after_local_append(const Descriptor& file, std::optional<uint64_t>& size) {

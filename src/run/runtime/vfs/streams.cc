@@ -1,6 +1,7 @@
 #include "run/runtime/vfs/streams.h"
 
 #include <asm/ioctls.h>
+#include <asm/termbits.h>
 #include <linux/kcmp.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -20,7 +21,6 @@ struct Stream {
   mode_t type = 0;
   bool is_inherited = false;
   bool is_standard = false;  // the job's own standard output or error
-  bool takes_messages = false;
   StreamBuffer buffer;
 };
 
@@ -29,24 +29,13 @@ struct Stream {
 bool can_hold_for(int fd, const struct stat& status) {
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
   if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || flags & O_DIRECT) return false;
-  if (S_ISSOCK(status.st_mode)) {
-    sockaddr_storage peer;
-    socklen_t length = sizeof peer;
-    if (sys(SYS_getpeername, fd, &peer, &length) < 0) return false;
-    // The first datagram to a peer that has gone disconnects its socket, and no poll foretells
-    // that.
-    int type = 0;
-    length = sizeof type;
-    sys(SYS_getsockopt, fd, SOL_SOCKET, SO_TYPE, &type, &length);
-    return peer.ss_family != AF_UNIX || type != SOCK_DGRAM;
-  }
   constexpr dev_t kPseudoTerminals = 136;
   return S_ISFIFO(status.st_mode) ||
          (S_ISCHR(status.st_mode) && (status.st_rdev >> 8 & 0xfff) == kPseudoTerminals);
 }
 
 bool is_relayed(const Stream& stream) {
-  return job().copied.is_relayed(stream.id) && !job().copied.is_bypassed && !stream.takes_messages;
+  return job().copied.is_relayed(stream.id) && !job().copied.is_bypassed;
 }
 
 long examine(int fd, const Descriptor& descriptor, Stream& stream) {
@@ -63,6 +52,12 @@ long examine(int fd, const Descriptor& descriptor, Stream& stream) {
     stream.type = status.st_mode;
   }
   if (S_ISREG(stream.type) || job().copied.is_own_terminal(stream.id)) return 0;
+  if (S_ISSOCK(stream.type) && (!is_relayed(stream) || takes_messages(fd, stream.type)))
+    return kMustWait;
+  // Only the kernel stops a writer in the background.
+  if (termios modes;
+      S_ISCHR(stream.type) && (sys(SYS_ioctl, fd, TCGETS, &modes) < 0 || modes.c_lflag & TOSTOP))
+    return kMustWait;
   // An inherited stream may be full for a moment because the supervisor is writing to it.
   pollfd state{.fd = fd, .events = POLLOUT};
   sys(SYS_poll, &state, 1, 0);
@@ -70,7 +65,6 @@ long examine(int fd, const Descriptor& descriptor, Stream& stream) {
   if (!state.revents && !(stream.is_inherited && job().sinks.might_have(stream.id)) &&
       !is_relayed(stream))
     return kMustWait;
-  stream.takes_messages = takes_messages(fd, stream.type);
   stream.buffer = StreamBuffer::of(fd, stream.type);
   return stream.buffer.capacity > 0 ? 0 : kMustWait;
 }
@@ -89,31 +83,29 @@ long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
   }
   if (backlog > 0) return kMustWait;
   const bool is_terminal = S_ISCHR(stream.type);
-  const uint64_t room =
-      is_terminal && stream.is_standard ? kMaxTerminalOutput : stream.buffer.room();
+  const uint64_t room = stream.buffer.room();
   const bool packs_tightly = S_ISFIFO(stream.type) && size <= StreamBuffer::kShortWrite && sink &&
                              sink->last_long_write <= journal.released;
-  if (stream.is_standard && !stream.takes_messages &&
-      held <= (packs_tightly ? room + room / 2 : room)) {
+  if (stream.is_standard && held <= (packs_tightly ? room + room / 2 : room)) {
     risk = Risk::none;
     return 0;
   }
   // make prints a command and starts it, and that changes the share. A guess here would cost it and
   // each child a checkpoint. Room comes sooner, with the next verdict.
   const Process& me = actor();
-  if (stream.is_standard && !stream.takes_messages && size <= room &&
-      me.streamed_since_fork + size <= room && journal.last_change > journal.confirmed)
+  if (stream.is_standard && size <= room && me.streamed_since_fork + size <= room &&
+      journal.last_change > journal.confirmed)
     return need_progress("room in the job's output");
   // Beyond its room, the guess is that the reader will have made more. That is not worth trying if
   // the reader is in the job and so waits for this very output, or if it has been slow. Nor is it
   // while barriers are waiting: they delay all output, so make would guess every line from then on.
-  const bool may_exceed = stream.is_inherited && !is_terminal && !stream.takes_messages &&
-                          held <= kMaxGuessedOutput && !journal.has_barriers() &&
+  const bool may_exceed = stream.is_inherited && !is_terminal && held <= kMaxGuessedOutput &&
+                          !journal.has_barriers() &&
                           !(trouble && read_clock() < trouble->slow_until);
   if (held > room && !may_exceed) return kMustWait;
   const bool fills_group =
       me.may_join_group() && me.group_stream_bytes + size > stream.buffer.capacity;
-  risk = stream.takes_messages || fills_group ? Risk::decisive : Risk::testable;
+  risk = fills_group ? Risk::decisive : Risk::testable;
   return 0;
 }
 
@@ -125,8 +117,7 @@ void note_in_flight(const Stream& stream, Sink& sink, uint64_t bytes) REQUIRES_J
   journal.last_in_flight = journal.tail();
   job().streams.sure_bits |= sink.bit;
   sink.open_bytes += bytes;
-  const bool has_buffer = S_ISFIFO(stream.type) || S_ISSOCK(stream.type);
-  if (has_buffer && sink.open_bytes >= stream.buffer.capacity / 4)
+  if (!S_ISREG(stream.type) && sink.open_bytes >= stream.buffer.capacity / 4)
     journal.ask_to_close_batch(Journal::Urgency::urgent);
 }
 
@@ -168,9 +159,7 @@ long hold_stream_write(int fd, const Descriptor& descriptor, std::span<const cha
   AHEAD_PASS(examine(fd, descriptor, stream));
   if (bytes.empty() || !readable(bytes.data(), bytes.size())) return kMustWait;
   if (job().copied.is_own_terminal(stream.id)) return hold_for_own_terminal(fd, bytes);
-  if (stream.takes_messages && bytes.size() > kMaxRecordData) return kMustWait;
-  const bool is_whole =
-      S_ISREG(stream.type) || stream.takes_messages || (S_ISCHR(stream.type) && stream.is_standard);
+  const bool is_whole = S_ISREG(stream.type) || (S_ISCHR(stream.type) && stream.is_standard);
   const uint64_t most = is_whole ? bytes.size() : std::max(stream.buffer.capacity, kAtomicWrite);
   return hold_part(fd, stream, bytes.first(std::min<uint64_t>(bytes.size(), most)));
 }
@@ -231,6 +220,25 @@ bool is_fed_by_outsiders(int fd) {
 
 long await_unseen_steps() {
   return has_unseen_steps() ? wait_until_committed("a look for input from outside") : 0;
+}
+
+Position last_unshown_output() {
+  const CopiedOutput& copied = job().copied;
+  const Position for_copier = std::max<Position>(copied.last_marked, copied.last_relayed);
+  const Position last =
+      std::max(actor().antecedents.told, std::min<Position>(for_copier, actor().horizon));
+  return last > job().journal.released ? last : 0;
+}
+
+long await_shown_output() {
+  return last_unshown_output() ? wait_until_committed("a question that has not been shown") : 0;
+}
+
+// Python asks too as it starts, when make has just printed its command. That is no question.
+long await_question(int fd) {
+  return fd == STDIN_FILENO && last_unshown_output() > actor().born_at && is_fed_by_outsiders(fd)
+             ? await_shown_output()
+             : 0;
 }
 
 long stream_offset(int fd, const Descriptor& stream) {

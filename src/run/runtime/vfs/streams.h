@@ -1,16 +1,17 @@
 // Writes to terminals, pipes, sockets and inherited files, by a process that has an open guess.
 // Each is treated in one of three ways:
 //
-//   In flight  Output to the job's standard output or error that is sure to be taken: the pipe has
-//              a reader and room for all that is held, or the file has room reserved, or it is a
-//              terminal. It is held, but it is no guess, so make's log costs no checkpoints.
+//   In flight  Output to the job's standard output or error that is sure to be taken: the pipe or
+//              terminal has a reader and room for all that is held, or the file has room reserved.
+//              It is held, but it is no guess, so make's log costs no checkpoints.
 //              If the reader goes before it arrives, it is lost as it would have been
 //              in the pipe's buffer.
 //   A guess    Other output, as run/state/effects.h describes. A group of writes is no larger than
 //              the pipe, so `cat big | head` gets its SIGPIPE within one pipeful of the true place.
 //   Direct     The process waits until it is committed, and the kernel makes the call. That is so
 //              whenever the stream is full, slow or broken, so the supervisor never waits long for
-//              a reader, and one full output stops no other.
+//              a reader, and one full output stops no other. It is so for a socket too, unless that
+//              is relayed: a reset is told only once, and the peer can ask who has written.
 #pragma once
 
 #include "run/runtime/kernel/waiting.h"
@@ -33,6 +34,14 @@ long await_held_streams();
 bool has_unseen_steps();
 bool is_fed_by_outsiders(int fd);
 long await_unseen_steps();
+
+// The last output that the process may know of and that is still held, or 0. The time for an answer
+// must not run before the question has been shown.
+Position last_unshown_output();
+long await_shown_output();
+// Before a call with which a program may start to time its standard input. bash's `read -t` asks
+// for its status, and then reads the clock without a call.
+long await_question(int fd);
 
 // Before a poll for room in an inherited stream. The kernel does not count held output, and a
 // program that is told that there is room counts on its next write not blocking.

@@ -24,8 +24,7 @@ bool awaits_effects(const BatchRange& range) {
   });
   const JobLock lock;
   const CopiedOutput& copied = job().copied;
-  if (copied.first_lost && streamed.last >= copied.first_lost &&
-      streamed.bits & copied.relayed_bits)
+  if (copied.first_lost && streamed.last >= copied.first_lost && streamed.bits & copied.lost_bits)
     abandon_job(kRelayedOutputLost);
   return job().streams.holds_up(streamed);
 }
@@ -427,7 +426,6 @@ void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
                              round_trip_);
   const JobLock lock;
   failed.process->effects_to_wait_for = std::min(outcome.group_size, kMostEffectsToWaitFor);
-  if (failed.is_sync && outcome.was_attempted) failed.process->sync_error = outcome.error;
   save_passed_changes();
   parts_.account.wrong_guesses++;
   undo(close_unconfirmed(), std::move(blame), start);

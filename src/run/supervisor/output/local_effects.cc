@@ -148,15 +148,6 @@ int make_open(const LocalChange& change) {
   return change.opened->kernel_fd < 0 ? errno : 0;
 }
 
-int sync(const LocalChange& change) {
-  const int fd = descriptor_for(change);
-  if (::fsync(fd) == 0) return 0;
-  if (errno != EBADF) return errno;
-  // The file came to us through an O_PATH descriptor.
-  const Fd opened(::open(link_to(fd).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  return opened ? error_of(::fsync(opened.get())) : errno;
-}
-
 int check_names(const LocalChange& check) {
   auto names = list_folder(link_to(check.sink->fd));
   if (!names) return names.error().code;
@@ -230,9 +221,6 @@ int LocalEffects::make(Output& output) {
     if (change.mutation.verb == Verb::lock) locks_.unlock_all(*change.opened);
     close_output_copy(*change.opened);
     return close_description(*change.opened), 0;
-  }
-  if (change.action == Action::sync_local) {
-    return flush(), sync(change);
   }
   if (change.action == Action::open_local) {
     const int error = make_open(change);

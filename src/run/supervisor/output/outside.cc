@@ -53,14 +53,11 @@ int Outside::make(Output& output) {
       if (const JobLock lock; job().streams.holds_up(output.streamed)) return EAGAIN;
     }
     if (may_destroy_only_copy(*as_local_change(output))) abandon_job(kRelayedOutputLost);
-    streams_.save_to_share();
   } else if (output.risk != Risk::none) {
     streams_.flush();
   }
-  if (output.action == Output::Action::sync_local && redo_log_ &&
-      output.sink->id.device == job().settings.temp_folder_id.device) {
-    if (const Status synced = redo_log_->sync_made(); !synced) return synced.error().code;
-  }
+  // Outsiders can see a close and an unlock too.
+  if (output.risk != Risk::check || output.awaits_readers) streams_.save_to_share();
   int error = local_.make(output);
   if (counts_folders_ && output.group == output.at && output.risk != Risk::check)
     count_folder_of(output);

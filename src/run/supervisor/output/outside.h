@@ -57,6 +57,7 @@ class Outside {
   std::map<std::string, uint64_t> changed_folders();
 
   // These are for the main thread.
+  bool is_saving() const { return streams_.is_saving(); }
   Reserves& reserves() { return reserves_; }
   NameWatch& names() { return local_.names(); }
 

@@ -96,8 +96,7 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
   for (Output* output : outputs) {
     const bool is_first_of_group = output->group == output->at;
     int error = is_first_of_group ? outside_.test(groups[output->group]) : 0;
-    const bool was_attempted = error == 0;
-    if (was_attempted) error = outside_.make(*output);
+    if (error == 0) error = outside_.make(*output);
     if (output->risk != Risk::check) {
       // The next check's looks may follow this, if only a line that an outsider has missed.
       repeater.forget_answers();
@@ -110,7 +109,6 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     }
     if (error != 0 && is_first_of_group) {
       outcome = {output, error, groups[output->group].size()};
-      outcome.was_attempted = was_attempted;
       break;
     }
     if (error != 0) outside_.lose(*output, error);
@@ -149,7 +147,7 @@ void Releaser::retire(const BatchRange& range) {
     ended_.insert(ended_.end(), retirement.unborn.begin(), retirement.unborn.end());
     job().journal.release_through(*range.boundary);
     sweep_descriptions();
-    if (status) job().first_process = nullptr;
+    if (status) job().first_process = nullptr, command_status_ = *status;
     // Forgetting a parent frees its zombies, which ended before it.
     for (size_t before = 0; before != ended_.size();) {
       before = ended_.size();

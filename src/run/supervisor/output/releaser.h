@@ -32,7 +32,6 @@ class Releaser {
     size_t group_size = 0;
     std::string path;            // of the look that came out otherwise, if it was a check
     bool needs_recheck = false;  // it has not failed yet, but its hold has run out
-    bool was_attempted = false;  // the error is its own, not that of the test of its group
   };
 
   Releaser(Outside& outside, Events events) : outside_(outside), events_(std::move(events)) {}
@@ -49,6 +48,9 @@ class Releaser {
   int channel_events() const { return is_tending_ ? -1 : channels_.events(); }
   void tend_channels();
 
+  // Once Job::first_process is null.
+  int command_status() const REQUIRES_JOB_LOCK { return command_status_; }
+
  private:
   Outcome make_effects(const BatchRange& range, Time held_until = 0);
   void retire(const BatchRange& range);
@@ -60,6 +62,7 @@ class Releaser {
   std::atomic<size_t> releases_queued_ = 0;
   std::vector<BatchRange> made_;  // and not yet retired
   std::vector<Process*> ended_;
+  int command_status_ = 0;
   Channels channels_;
   std::atomic<bool> is_tending_ = false;
   Worker worker_;

@@ -38,22 +38,31 @@ ssize_t write_without_blocking(const Sink& sink, std::string_view bytes) {
 }
 
 // What was on its way is lost, as it would have been in the kernel's buffer, and the next writer is
-// left to find out. `lost` comes from the output at `from` or later.
-void note_broken(int fd, FileId stream, Position from, const std::deque<std::string>& lost) {
+// left to find out. `lost` comes from the output at `from` or later. If the stream `was_full`,
+// though, the kernel would never have taken it.
+void note_broken(int fd, FileId stream, Position from, const std::deque<std::string>& lost,
+                 bool was_full = false) {
   struct stat status {};
   ::fstat(fd, &status);
   const uint64_t room = StreamBuffer::of(fd, status.st_mode).room();
   const JobLock lock;
   if (TroubledStream* trouble = job().streams.find_or_add(stream)) trouble->is_broken = true;
   CopiedOutput& copied = job().copied;
-  if (!copied.is_relayed(stream) || S_ISCHR(status.st_mode) || from > copied.last_relayed) return;
-  for (const std::string& piece : lost) copied.lost_bytes += piece.size();
-  if (copied.lost_bytes > room && copied.first_lost == 0) copied.first_lost = from;
+  if (copied.is_relayed(stream)) {
+    if (S_ISCHR(status.st_mode) || from > copied.last_relayed) return;
+    for (const std::string& piece : lost) copied.lost_bytes += piece.size();
+    was_full = copied.lost_bytes > room;
+  }
+  if (!was_full) return;
+  copied.lost_bits |= job().streams.bit_of(stream);
+  if (copied.first_lost == 0) copied.first_lost = from;
 }
 
 void write_pieces(int fd, FileId stream, Position from, std::deque<std::string>& pieces) {
+  pollfd state{.fd = fd};
+  const bool had_reader = ::poll(&state, 1, 0) == 0;
   while (!pieces.empty() && write_all(fd, pieces.front())) pieces.pop_front();
-  if (!pieces.empty()) note_broken(fd, stream, from, pieces);
+  if (!pieces.empty()) note_broken(fd, stream, from, pieces, had_reader);
 }
 
 // Under the job's lock, so that a process which peeks can tell whether the bytes have moved.
@@ -122,6 +131,8 @@ int Streams::await_room(const Sink& sink, uint64_t bytes) {
 int Streams::make(Output& output) {
   Sink& sink = *output.sink;
   if (output.action == Output::Action::take_input) return take_input(output), 0;
+  // This may be the "ok" that follows a close of that file, which in a run that waited saves it.
+  if (has_unsaved() && !unsaved_.contains(sink.id.key())) save_to_share();
   if (output.action == Output::Action::patch && job().copied.is_own_terminal(sink.id))
     return copier_.add(output), 0;
   // One long write() to a file is held as several records, and nobody's bytes may come between.
@@ -152,7 +163,6 @@ int Streams::make(Output& output) {
   }
   if (gathered_.empty()) first_gathered_ = output.at;
   gather(sink, {output.patch.data, output.patch.length}, goes_on);
-  // Each datagram is the first of a group, so it is sent by itself.
   return is_first_of_group && !is_file(sink) ? write_gathered(true) : 0;
 }
 
@@ -177,10 +187,14 @@ void Streams::flush() {
 }
 
 void Streams::save_to_share() {
+  if (!has_unsaved()) return;
+  is_saving_ = true;
+  write_gathered(false);
   for (auto& [key, file] : std::exchange(unsaved_, {})) {
     if ((::fsync(file.get()) < 0 && errno != EINVAL) || ::close(file.release()) < 0)
       abandon_job(system_error("cannot save the job's output").message);
   }
+  is_saving_ = false;
 }
 
 // Gives an error only if it `may_refuse`, and then has written nothing.

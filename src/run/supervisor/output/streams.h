@@ -34,6 +34,7 @@ class Streams {
   // Waits until the servers have what has been written to inherited files of the share, or of
   // another network file system.
   void save_to_share();
+  bool is_saving() const { return is_saving_; }
   void when_drained(std::function<void()> done);
 
  private:
@@ -62,6 +63,7 @@ class Streams {
   std::map<Key, Fd> unsaved_;          // files of the share, or of NFS and its like
   std::set<const Sink*> appended_to_;  // by changes to the share, since the last flush()
   bool is_awaited_by_share_ = false;
+  std::atomic<bool> is_saving_ = false;
   // Of files: bytes for which test() has found room, and which have not been made yet.
   std::map<const Sink*, uint64_t> promised_;
   Time waited_ = 0;  // for readers, in this batch
