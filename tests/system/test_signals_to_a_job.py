@@ -14,14 +14,9 @@ from harness.terminal import CONTROL_C, CONTROL_Z, Terminal
 from stream_rig import AHEAD, ahead_or_waiting, started, with_original
 
 
-@pytest.mark.known_bug("term1", controls=["control"])
 @pytest.mark.parametrize("trigger", ["hang-up", "control"])
 def test_a_job_under_nohup_waits_out_an_outage_after_a_hang_up(lab, trigger):
-    """P187, P10. A link that drops usually takes the user's terminal with it. `nohup ahead run -- COMMAND` then gives up a
-    second after its command has run to its end, dies of the SIGHUP that it was told to ignore, and drops the unsaved work.
-
-    The front blocks SIGHUP and reads it from a signalfd, so it hears an ignored one too. Supervisor::hear_front() takes it for
-    a wish to end."""
+    """P187, P10. A link that drops usually takes the user's terminal with it."""
     office, centre = lab.client("office", "20ms"), lab.client("centre")
     office.run("ls -a")
     with started(office, "nohup", AHEAD, "run", "--", "sh", "-c", "echo ready; read x; echo hours of work >result") as job:
@@ -34,11 +29,9 @@ def test_a_job_under_nohup_waits_out_an_outage_after_a_hang_up(lab, trigger):
     assert (job.returncode, centre.plain("cat result || true").output) == (0, "hours of work\n"), errors
 
 
-@pytest.mark.known_bug("term1", controls=["control"])
 @pytest.mark.parametrize("trigger", ["outage", "control"])
 def test_what_was_started_with_nohup_outlasts_a_shell_that_is_hung_up_in_an_outage(lab, trigger):
-    """P187, and "start what should outlast it with nohup". The shell ends at the hang-up, its end cannot be confirmed, and
-    Supervisor::give_up_if_told_to() abandons the whole job. That kills every process that was started with `nohup`."""
+    """P187. The shell ends at the hang-up, and its end cannot be confirmed."""
     office, centre = lab.client("office", "20ms"), lab.client("centre")
     script_file(lab, "for i in $(seq 75); do echo $i >>steps; sleep 0.2; done; echo done >result", "simulate")
     terminal = Terminal(
@@ -55,16 +48,9 @@ def test_what_was_started_with_nohup_outlasts_a_shell_that_is_hung_up_in_an_outa
     assert len((centre.mount / "steps").read_text().split()) == 75
 
 
-@pytest.mark.known_bug("user8", controls=["control"])
 @pytest.mark.parametrize("launcher", [["run"], ["run", "--wait"], []], ids=["job", "waiting", "control"])
 def test_closing_the_terminal_ends_the_command(lab, launcher):
-    """P1, P25, P104; all-day.md's `exec ahead run -- PROGRAM`.
-
-    With `ssh -t host ahead run -- make`, `xterm -e` or `tmux new`, `ahead run` leads the session. When the window is closed or
-    the connection drops, the command never gets SIGHUP. It goes on changing the share, over whatever its user has saved since;
-    an interactive shell passes no hang-up to its jobs. The kernel sends that SIGHUP to the leader alone, but
-    has_reached_command() takes every signal with SI_KERNEL for one that went to the whole group
-    (run/supervisor/terminal/own_terminal.cc:187), so it is not passed on."""
+    """P1, P25, P104. Under `ssh -t`, `ahead run` leads the session, and the kernel sends SIGHUP to it alone."""
     office = lab.client("office", "20ms")
     command = [
         *([BIN / "ahead", *launcher, "--"] if launcher else []),
@@ -81,20 +67,15 @@ def test_closing_the_terminal_ends_the_command(lab, launcher):
     assert (office.mount / "result").read_text() == "new run\n"
 
 
-@pytest.mark.known_bug("user8", controls=["control"])
 @pytest.mark.parametrize("launcher", [f"{BIN}/ahead run --", ""], ids=["job", "control"])
 def test_an_inherited_alarm_ends_the_command(lab, launcher):
-    """The same mistake: the usual time limit of Perl and Python scripts, an alarm before exec, is swallowed, and the command
-    runs on."""
+    """An alarm before exec is the usual time limit of Perl and Python scripts."""
     lab.client("office").plain(f"exec perl -e 'alarm 1; exec @ARGV' {launcher} sleep 5", status=-signal.SIGALRM)
 
 
-@pytest.mark.known_bug("term10", controls=["control"])
 @pytest.mark.parametrize("verb, flags", [("run", ()), ("shell", ()), ("shell", ("--wait",))], ids=["run", "shell", "control"])
 def test_three_of_control_c_on_a_working_link_are_the_programs_own(lab, verb, flags):
-    """P150, and "on a working link Ctrl-C ... act as they do anywhere". Three presses, each within a second of the last, at the
-    prompt of Python kill the whole session, though nothing is unconfirmed. await_status() counts them whatever the link and the
-    program do."""
+    """P150. At the prompt of Python they only clear the line."""
     terminal = Terminal([AHEAD, verb, *flags, "--", *PYTHON.split(), "-q"], lab.client("office").mount, {})
     terminal.expect(">>> "), terminal.type("work = 6 * 7\n", ">>> ")
     for _ in range(3):
@@ -102,18 +83,13 @@ def test_three_of_control_c_on_a_working_link_are_the_programs_own(lab, verb, fl
     time.sleep(0.5), terminal.type("print(work)\n", "42"), terminal.type("\x04"), os.waitpid(terminal.pid, 0)
 
 
-@pytest.mark.known_bug("user12", controls=["control"])
 @pytest.mark.parametrize(
     "name, to_group",
     [("XCPU", False), ("XCPU", True), ("RTMIN", True), ("USR2", True)],
     ids=["xcpu", "xcpu_to_the_group", "real_time", "control"],
 )
 def test_a_schedulers_warning_reaches_the_handler_that_saves_the_work(lab, name, to_group):
-    """P1, P13, P25; all-day.md, "On a farm".
-
-    Schedulers warn with SIGXCPU, or with a signal of the user's choice, and a simulator then saves its state. `ahead run` takes
-    only seven signals (run/supervisor/start/front.cc:39). Any other kills it, and the whole job with it, though the command has
-    a handler: nothing is saved."""
+    """P1, P13, P25. Schedulers warn with SIGXCPU, or with a signal of the user's choice."""
     office = lab.client("office", "20ms")
     script = (
         f"trap 'trap \"\" {name}; sleep 1; echo state >saved; exit 7' {name}; echo ready; while :; do sleep 0.1 || true; done"
@@ -126,15 +102,11 @@ def test_a_schedulers_warning_reaches_the_handler_that_saves_the_work(lab, name,
         assert (job.status, (office.mount / "saved").exists()) == (7, True), start.__name__
 
 
-@pytest.mark.known_bug("core14", controls=["control"])
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("is_group_down", [True, False], ids=["another_group_is_down", "control"])
 def test_a_job_saves_its_work_at_sigterm_while_a_neighbour_waits_for_another_group(lab, is_group_down):
-    """P75, and jobs.md: on a working link SIGTERM acts as it does anywhere; `ahead run` gives up only "if no server answers".
-
-    A simulator catches the farm's SIGTERM and takes over twelve seconds to write its checkpoint, in group 1, which answers all
-    along. Some other program on the client waits for group 2, which is down. The job is abandoned after 8 s and the checkpoint
-    is cut short, since the supervisor takes any volume's trouble for its own."""
+    """P75. A simulator takes over twelve seconds to write its checkpoint in group 1, which answers all along. Another program
+    on the client waits for group 2."""
     lab.volume("create", "tools", group=2)
     ann = lab.client("ann", "60ms")
     ann.plain("mkdir home; touch tools/file")
@@ -153,15 +125,13 @@ def test_a_job_saves_its_work_at_sigterm_while_a_neighbour_waits_for_another_gro
     assert (job.status, len(ann.plain("cat home/checkpoint").output.split())) == (0, 500), job.errors
 
 
-@pytest.mark.known_bug("term15", controls=["control"])
 @pytest.mark.parametrize(
     "launcher",
     [[AHEAD, "shell", "--", "bash", "--norc", "-i"], ["/usr/bin/script", "-qc", "bash --norc -i", "/dev/null"]],
     ids=["shell", "control"],
 )
 def test_control_z_and_fg_lose_no_more_output_than_a_terminal_holds(lab, launcher):
-    """P14, P150. With a slow screen, Ctrl-Z and `fg` lose some 395,000 of 400,000 lines. Under `script` at most the kernel's 68
-    KiB go. Only Ctrl-C is said to discard the window, but Copier::read_terminal() does so at any flush."""
+    """P14, P150. The screen is slow. Under `script` at most the kernel's 68 KiB go."""
     terminal = Terminal(launcher, lab.client("office").mount, {"PS1": "prompt> ", "HOME": str(lab.scratch)})
     terminal.expect("prompt> "), terminal.type("sh -c 'seq 400000; sleep 4; echo e-n-d | tr -d -'\n", "1000\r")
     time.sleep(1), terminal.type(CONTROL_Z), time.sleep(0.5), terminal.expect("Stopped"), terminal.type("fg\n", "end\r")
@@ -169,12 +139,9 @@ def test_control_z_and_fg_lose_no_more_output_than_a_terminal_holds(lab, launche
     assert sum(word.isdigit() for word in terminal.transcript.split()) > 385_000
 
 
-@pytest.mark.known_bug("term11", controls=["control"])
 @pytest.mark.parametrize("flags", [(), ("--wait",), None], ids=["job", "waiting", "control"])
 def test_a_signal_to_the_process_group_arrives_once(lab, flags):
-    """P25. `kill %1`, a hang-up that bash passes on, and a scheduler all signal the whole group. The command gets its own copy,
-    and another from `ahead run`. Many programs take a second SIGTERM as an order to quit without saving. needs_passing_on()
-    spares only the terminal's signals."""
+    """P25. `kill %1` and schedulers signal the whole group. Many programs take a second SIGTERM as an order not to save."""
     program = script_file(
         lab,
         """import os, signal
@@ -198,11 +165,9 @@ def users_shell(client):
     return terminal
 
 
-@pytest.mark.known_bug("term19", controls=["control"])
 @ahead_or_waiting
 def test_tostop_keeps_a_background_jobs_output_off_the_terminal(lab, flags):
-    """P1, P23. After `stty tostop`, `ahead run -- cat FILE &` prints and ends, where it should stop. Only the terminal of
-    `ahead shell` is asked for its modes."""
+    """P1, P23."""
     terminal = users_shell(with_original(lab, "echo a line")[0])
     try:
         terminal.type("stty tostop\n", "prompt> "), terminal.type(f"ahead run {' '.join(flags)} -- cat original &\n", "prompt> ")
@@ -224,16 +189,10 @@ def end_in_outage(job, ending):
     return status_within(job, 20)
 
 
-@pytest.mark.known_bug("term8", controls=["control-patience", "control-one SIGTERM", "control-three SIGTERMs"])
 @pytest.mark.parametrize("ending", ["patience", "one SIGTERM", "three SIGTERMs"])
 @pytest.mark.parametrize("log", ["log", "/dev/null"], ids=["on the share", "control"])
 def test_a_job_whose_errors_go_to_the_share_can_be_ended_in_an_outage(lab, log, ending):
-    """P31, P187. This is the recipe for a farm: `ahead run --patience TIME`, with its log on the share. Neither the patience
-    nor any number of SIGTERMs ends it until the link is back or the client's own patience of 300 s is over, though the command
-    has printed nothing.
-
-    The supervisor writes its own notices to that file through the mount. Its exit, or that of `ahead run`, then waits in the
-    flush."""
+    """P31, P187. The recipe for a farm: `ahead run --patience TIME`, with its log on the share."""
     office = lab.client("office", "20ms")
     office.run("ls -a")
     patience = "--patience 8s" if ending == "patience" else ""
@@ -243,18 +202,10 @@ def test_a_job_whose_errors_go_to_the_share_can_be_ended_in_an_outage(lab, log, 
         assert end_in_outage(job, ending) is not None
 
 
-@pytest.mark.known_bug(
-    "term9",
-    controls=["control-the link is back", "control-patience", "control-one SIGTERM", "control-three SIGTERMs", "control-SIGKILL"],
-)
 @pytest.mark.parametrize("ending", ["the link is back", "patience", "one SIGTERM", "three SIGTERMs", "SIGKILL"])
 @pytest.mark.parametrize("unread", [65536, 0], ids=["full", "control"])
 def test_a_full_standard_error_does_not_stop_the_supervisor_in_an_outage(lab, unread, ending):
-    """P24, P31, P130, P187. Standard error is a pipe whose reader pauses, as `less` does, and the command writes nothing there.
-    After an outage of 7 s the job does not go on, and heeds neither its patience nor SIGTERM. If `ahead run` is killed, its
-    processes run on and change files.
-
-    Notice::show() makes a blocking write on the supervisor's main thread, and so does the front before it gives up."""
+    """P24, P31, P130, P187. Standard error is a pipe whose reader pauses, as `less` does."""
     office, ticks = lab.client("office", "20ms"), lab.scratch / "ticks"
     office.run("ls -a")
     reader, writer = os.pipe()
@@ -299,28 +250,20 @@ tty.setraw(0), print("editing", flush=True), os.read(0, 1), termios.tcsetattr(0,
         os.close(terminal.master)
 
 
-@pytest.mark.known_bug("term14", controls=["control"])
 @pytest.mark.parametrize("flags", [("--relay-output",), ("--wait",)], ids=["relayed", "control"])
 def test_one_sigterm_ends_a_job_whose_reader_takes_nothing(lab, flags):
-    """P31, P152, and "on a working link ... SIGTERM act as they do anywhere". `cat` has run ahead to its end, so the signal has
-    no target, and the supervisor gives up only if no server answers. `timeout` or a scheduler cannot end the job until the
-    reader goes."""
+    """P31, P152. `cat` has run ahead to its end, so the signal has no target."""
     office, _ = with_original(lab)
     with started(office, AHEAD, "run", *flags, "--", "cat", "original") as job:
         time.sleep(2), job.terminate()
         assert status_within(job, 15) == -signal.SIGTERM
 
 
-@pytest.mark.known_bug("moves7", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("guess", ["wrong", "control"])
 def test_control_c_ends_a_script_that_is_then_rolled_back(lab, guess):
-    """P15, P25, P31. A bash script makes a wrong guess, changes the share, and waits for a command. Ctrl-C comes before the
-    verdict. After the rollback bash spins for good, and no further Ctrl-C ends it. A slow link is enough.
-
-    The signal is delivered again as the very `sigaction` that sets its handler returns (redeliver_signals()). bash has not yet
-    stored the old handler then, so its own puts nothing back, and sends itself SIGINT for ever. On Linux that window is a few
-    instructions wide; here it is always hit."""
+    """P15, P25, P31. A bash script makes a wrong guess, changes the share, and waits for a command.
+    Ctrl-C comes before the verdict."""
     office, centre = lab.client("office", "1s"), lab.client("centre")
     office.plain("echo old >header"), office.run("ls -l; cat header")
     job = office.start(f"{PAUSE}; read value <header; echo $value >result; /bin/sleep 5; echo survived", stdin=subprocess.PIPE)

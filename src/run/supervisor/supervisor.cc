@@ -10,6 +10,7 @@
 #include "run/supervisor/regions.h"
 #include "run/supervisor/shown_folder.h"
 #include "run/supervisor/start/dead_holder.h"
+#include "run/supervisor/start/group_witness.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/terminal/own_terminal.h"
@@ -21,6 +22,7 @@ namespace {
 using Urgency = Journal::Urgency;
 
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
+constexpr Time kGraceIfEnded = kSecond, kGraceForHandlers = 8 * kSecond;
 constexpr Time kLongestWakeup = 5 * kMillisecond, kLookAgainSoon = 10 * kMillisecond;
 
 // Of the whole machine, whatever else runs there.
@@ -50,7 +52,7 @@ bool is_in_call_on_mount() {
 }  // namespace
 
 Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched,
-                       TempGuard& temp, Fd front, Time start)
+                       TempGuard& temp, Fd front, Pulse& pulse, Time start)
     : options_(options),
       daemon_(std::move(client), temp.redo_log(), launched.notes.get(), launched.sinks.get(),
               options.is_shell),
@@ -61,6 +63,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
           [this]() -> const Account& { return update_account(); }),
       sinks_(std::move(launched.sinks)),
       front_(std::move(front)),
+      pulse_(pulse),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       account_{.start = start},
       outside_(std::move(launched.reserve_places), temp.redo_log()),
@@ -79,6 +82,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
   job().round_trip = round_trip_;
   if (options.is_shell) job().may_have_passed_on_environment = true;
   if (options.explain) outside_.count_changed_folders();
+  ::sigpending(&early_signals_);
   start_reaper(checkpoints_);
 }
 
@@ -204,15 +208,20 @@ void Supervisor::keep_house(Time now) {
     note_trouble(kSilentDaemon);
   const bool is_waiting =
       trouble_since_ && (pipeline_.is_waiting_since(now) || questions_.open() > 0 ||
-                         is_in_call_on_mount() || hand_overs_.is_busy());
+                         is_in_call_on_mount() || hand_overs_.is_busy() || outside_.is_saving());
   waiting_since_ = is_waiting ? waiting_since_ ?: now : 0;
+  // Any verdict starts the wait afresh, so a job that gets answers is never stuck for long.
+  const bool is_stuck = is_waiting && waiting_since_ != now;
+  if (is_stuck) pulse_.stop();
+  if (const JobLock lock; !is_stuck && !awaits_link_report_ && !command_status()) pulse_.beat(now);
   if (is_waiting) {
-    if (now - trouble_since_ > kTroubleWorthTelling) notice_.show("waiting: " + trouble_);
+    if (is_stuck && now - trouble_since_ > kTroubleWorthTelling)
+      notice_.show("waiting: " + trouble_);
     if (options_.patience_nanoseconds && now - waiting_since_ >= options_.patience_nanoseconds)
       abandon_job("--patience has run out: " + trouble_);
-    give_up_if_told_to(now);
-    if (options_.is_shell && waiting_since_ != now) interrupts_.make_guessers_wait();
   }
+  give_up_if_told_to(now);
+  if (options_.is_shell && is_stuck) interrupts_.make_guessers_wait();
   if (status_ == kRunning) awaits_link_report_ = true, send(AskLink{});
   if (options_.is_shell && front_ && !trouble_since_) tell_folder_to(front_.get());
   if (std::optional<OpenFiles> files = open_files_.take()) send(std::move(*files));
@@ -254,6 +263,7 @@ void Supervisor::hear_daemon() {
 }
 
 void Supervisor::note_trouble(const std::string& trouble) {
+  note_outage(!trouble.empty());
   if (trouble.empty()) notice_.end();
   trouble_since_ = trouble.empty() ? 0 : trouble_since_ ?: read_clock();
   trouble_ = trouble;
@@ -392,29 +402,48 @@ void Supervisor::hear_front() {
     end_supervisor(125);
   }
   if (signal.number == 0) return resume();
-  if (bit_of(signal.number) & kInterrupts) told_to_end_ = {signal.number, read_clock()};
   const JobLock lock;
-  if (job().first_process && signal.is_for_command) job().first_process->send(signal.number);
+  // systemd follows its SIGTERM with a SIGHUP, which asks for less.
+  const bool adds_nothing = told_to_end_.signal == SIGTERM && signal.number != SIGTERM &&
+                            read_clock() - told_to_end_.at < kGraceForHandlers;
+  if (bit_of(signal.number) & kInterrupts && !signal.is_ignored && !adds_nothing)
+    told_to_end_ = {signal.number, read_clock(), command_status().has_value()};
+  const bool was_early = ::sigismember(&early_signals_, signal.number);
+  ::sigdelset(&early_signals_, signal.number);
+  Process* const first = job().first_process;
+  if (!first || !signal.is_for_command) return;
+  if (was_early || first->is_ending() || !is_member(first->real_pid, signal.group))
+    first->send(signal.number);
+}
+
+std::optional<int> Supervisor::command_status() const {
+  const Process* const first = job().first_process;
+  if (!first) return releaser_.command_status();
+  return first->state == Process::State::running ? std::nullopt : std::optional(first->status);
 }
 
 // `timeout` or a batch system sends one SIGTERM, and expects the job to end. While no server
 // answers, the command's end cannot be confirmed, nor can a handler that cleans up get very far.
-// So after a grace that covers a failover, the job is abandoned. A command that lives on after
-// Ctrl-C, as an editor or an interpreter does, has chosen to.
+// So after a grace that covers a failover, the job is abandoned. Whatever lives on after Ctrl-C or
+// a hang-up, as an editor does or a program under nohup, has chosen to, and keeps its work.
 void Supervisor::give_up_if_told_to(Time now) {
-  constexpr Time kGraceIfEnded = kSecond, kGraceForHandlers = 8 * kSecond;
-  const auto [signal, told_at] = told_to_end_;
+  const auto [signal, told_at, was_late] = told_to_end_;
   if (!signal || !front_) return;
-  const Time waited = now - std::max(told_at, trouble_since_);
-  const bool is_recent = told_at > trouble_since_ - kGraceForHandlers;
-  const bool has_ended = [] {
-    const JobLock lock;
-    return !job().first_process || job().first_process->state != Process::State::running;
-  }();
-  const bool is_overdue =
-      has_ended ? waited > kGraceIfEnded : signal == SIGTERM && waited > kGraceForHandlers;
-  if (is_recent && is_overdue)
-    abandon_job(std::string(::strsignal(signal)) + ", with " + trouble_, 128 + signal);
+  std::optional<int> status;
+  bool has_survivors = false;
+  if (const JobLock lock; (status = command_status())) has_survivors = report().processes > 0;
+  const bool was_fatal =
+      status && ((was_late && signal != SIGHUP) || *status == W_EXITCODE(128 + signal, 0) ||
+                 (WIFSIGNALED(*status) && WTERMSIG(*status) == signal));
+  const bool has_ended_all = was_fatal && !has_survivors;
+  const std::string name = ::strsignal(signal);
+  if (waiting_since_ && told_at > trouble_since_ - kGraceForHandlers &&
+      (signal == SIGTERM || has_ended_all) &&
+      now - std::max(told_at, waiting_since_) > (status ? kGraceIfEnded : kGraceForHandlers))
+    abandon_job(name + ", with " + trouble_, 128 + signal);
+  // In a run that waited, the signal would have found the command in that write.
+  if (has_ended_all && job().streams.has_backlog() && now - told_at > kGraceForHandlers)
+    abandon_job(name + ", with output that its reader has not taken", 128 + signal);
 }
 
 const Account& Supervisor::update_account() {

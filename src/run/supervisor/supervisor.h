@@ -16,6 +16,7 @@
 #include "run/supervisor/questions.h"
 #include "run/supervisor/start/client.h"
 #include "run/supervisor/start/huge_pages.h"
+#include "run/supervisor/start/insistence.h"
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/notice.h"
 
@@ -25,6 +26,8 @@ namespace ahead::run {
 struct FrontSignal {
   int number;
   bool is_for_command;  // false if it came from the terminal, which has told the command itself
+  bool is_ignored;      // by whoever started the job, so it is no wish to end it
+  pid_t group;          // that has had it too, or 0
 };
 
 // From the supervisor, in place of a status, and with a new daemon's exit file. `ahead run` holds
@@ -38,7 +41,7 @@ class Supervisor {
   // `front` is a socket to `ahead run`, which sends signals to pass on, and gets the command's
   // status.
   Supervisor(const JobOptions& options, JobClient client, Launched launched, TempGuard& temp,
-             Fd front, Time start);
+             Fd front, Pulse& pulse, Time start);
 
   [[noreturn]] void run();
 
@@ -56,6 +59,8 @@ class Supervisor {
   void resume();
   void hear_front();
   void give_up_if_told_to(Time now);
+  // Of a command that has ended, if only on a guess.
+  std::optional<int> command_status() const REQUIRES_JOB_LOCK;
   void receive_sinks();
   void send(ToDaemon message);
 
@@ -69,6 +74,7 @@ class Supervisor {
   Questions questions_;
   Fd sinks_;
   Fd front_;
+  Pulse& pulse_;
   Fd wake_;  // an eventfd for the releaser's news
   Account account_;
   OpenFileSurvey open_files_;
@@ -95,11 +101,13 @@ class Supervisor {
   Notice notice_;
   int plain_programs_loss_ = 0;  // see LinkReport::loss
   bool awaits_mappers_ = false;  // which are moving to a new daemon's mount
+  sigset_t early_signals_{};     // that our group may have had before the command existed
   bool awaits_front_ = false;    // see NewExitFile
   struct {
     int signal = 0;
     Time at = 0;
-  } told_to_end_;  // by a signal to `ahead run`
+    bool was_late = false;  // the command had run ahead to its end
+  } told_to_end_;           // by a signal to `ahead run`
 
   static constexpr int kRunning = -1;
   std::atomic<int> status_ = kRunning;

@@ -499,7 +499,6 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
     if (is_guess && bit & kIgnoredOnlyForSure) ignore_once_confirmed(signal);
   }
   if (old) *old = before;
-  if (action) redeliver_signals(0);
   return 0;
 }
 

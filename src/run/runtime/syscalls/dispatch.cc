@@ -2,6 +2,7 @@
 #include "run/runtime/kernel/handler_frame.h"
 #include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/shared_signals.h"
+#include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/access.h"
@@ -79,6 +80,14 @@ bool must_walk_again(long result) {
 }
 
 long follow_rule(const SyscallArgs& call) {
+  // A signal that a rollback has kept until its handler is set comes before the next call, and not
+  // with that sigaction: bash stores the old handler, which its own needs, only afterwards.
+  if (const uint64_t kept = process().awaiting_redelivery) {
+    // A new child would miss a Ctrl-C for its group, and bash ignores one that its child outlives.
+    constexpr long kForks[] = {SYS_fork, SYS_vfork, SYS_clone, SYS_clone3};
+    redeliver_signals(std::ranges::count(kForks, call.number) > 0 ? kKeySignals : 0);
+    if (process().awaiting_redelivery != kept) return kRestart;
+  }
   const long result = apply_rule(call);
   if (must_walk_again(result)) return kRestart;
   return result == -ESRCH ? answer_for_zombie(call) : result;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <malloc.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -11,6 +12,7 @@
 #include "base/log.h"
 #include "run/supervisor/inner_accounts.h"
 #include "run/supervisor/shown_folder.h"
+#include "run/supervisor/start/group_witness.h"
 #include "run/supervisor/start/kernel_needs.h"
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
@@ -30,14 +32,15 @@ void clean_up(const TempPlace& temp) {
   });
 }
 
-// Signals that are meant for the command.
+// Signals that are meant for the command: all that would otherwise end us, since a scheduler may
+// warn with any of them.
 class Signals {
  public:
   Signals() {
     sigset_t set;
-    sigemptyset(&set);
-    for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGCHLD})
-      sigaddset(&set, signal);
+    sigfillset(&set);
+    for (const int signal : {SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT, SIGWINCH, SIGURG})
+      sigdelset(&set, signal);
     ::sigprocmask(SIG_BLOCK, &set, &original_);
     fd_ = Fd(::signalfd(-1, &set, SFD_CLOEXEC));
   }
@@ -55,9 +58,21 @@ class Signals {
   Fd fd_;
 };
 
+// SIGPIPE and SIGXFSZ name the writer as their sender.
+bool is_our_own(const signalfd_siginfo& info) {
+  return info.ssi_signo == SIGCHLD ||
+         (info.ssi_code == SI_USER && static_cast<pid_t>(info.ssi_pid) == ::getpid());
+}
+
 // The terminal sends its signals to the whole group, the command included.
 bool needs_passing_on(const signalfd_siginfo& info) {
-  return info.ssi_signo != SIGCHLD && !own_terminal().has_reached_command(info);
+  return !is_our_own(info) && !own_terminal().has_reached_command(info);
+}
+
+// As under nohup. We hear it all the same, since it is blocked, and the command may catch it.
+bool is_ignored(int signal) {
+  struct sigaction action {};
+  return ::sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
 }
 
 Result<LinkReport> ask_link(DaemonSocket& daemon) {
@@ -72,12 +87,14 @@ Result<LinkReport> ask_link(DaemonSocket& daemon) {
 // Meanwhile it passes signals on, and says why if the servers do not answer.
 int await_child(pid_t child, DaemonSocket& daemon, const Signals& signals) {
   pollfd sources[] = {{signals.fd(), POLLIN}, {daemon.fd(), POLLIN}};
+  GroupWitness witness;
   int status = 0;
   while (::waitpid(child, &status, WNOHANG) == 0) {
     if (::poll(sources, std::size(sources), -1) < 0) continue;
     if (sources[0].revents) {
       const signalfd_siginfo info = signals.next();
-      if (needs_passing_on(info)) ::kill(child, static_cast<int>(info.ssi_signo));
+      if (!is_member(child, witness.group_of(info)) && needs_passing_on(info))
+        ::kill(child, static_cast<int>(info.ssi_signo));
     }
     if (!sources[1].revents) continue;
     const auto message = daemon.receive();
@@ -135,7 +152,7 @@ Result<int> run_in_same_job(const JobOptions& options) {
 
 [[noreturn]] void supervise(const JobOptions& options, JobClient client,
                             const std::optional<TempPlace>& place, const sigset_t& mask, Fd front,
-                            Time start) {
+                            Pulse& pulse, Time start) {
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_BLOCK, &all, nullptr);
@@ -155,17 +172,24 @@ Result<int> run_in_same_job(const JobOptions& options) {
   }
   auto launched = launch(options, client, temp, mask, keep);
   if (!launched) abandon_job(launched.error().message);
-  Supervisor(options, std::move(client), std::move(*launched), temp, std::move(front), start).run();
+  Supervisor(options, std::move(client), std::move(*launched), temp, std::move(front), pulse, start)
+      .run();
 }
 
 // Empty if the supervisor ended without a status.
-std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Fd& exit_hold) {
-  // For a user who will not wait even for the command to clean up, or for its output to be read.
-  constexpr int kInterruptsToGiveUp = 3;
-  Time last_interrupt = 0;
-  for (int interrupts = 0;;) {
+std::optional<int> await_status(const Fd& supervisor, const Signals& signals, GroupWitness& witness,
+                                const Pulse& pulse, Fd& exit_hold) {
+  constexpr int kLookAgainMilliseconds = 100;
+  for (Insistence insistence;;) {
+    const int insisted = insistence.signal(read_clock());
+    if (insisted && pulse.has_stopped(read_clock())) {
+      restore_terminal(0);
+      note_outage(true);
+      tell_user_in_passing("giving up on the job; what it had not shown may not be saved");
+      return insisted;
+    }
     pollfd sources[] = {{supervisor.get(), POLLIN}, {signals.fd(), POLLIN}};
-    ::poll(sources, std::size(sources), -1);
+    ::poll(sources, std::size(sources), insisted ? kLookAgainMilliseconds : -1);
     if (sources[0].revents) {
       union {
         int status;
@@ -190,16 +214,11 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Fd
     if (!sources[1].revents) continue;
     const signalfd_siginfo info = signals.next();
     const int signal = static_cast<int>(info.ssi_signo);
-    const FrontSignal news{signal, needs_passing_on(info)};
-    if (signal != SIGCHLD) ::send(supervisor.get(), &news, sizeof news, MSG_NOSIGNAL);
-    if (signal != SIGINT && signal != SIGTERM) continue;
-    const Time now = read_clock();
-    interrupts = now - std::exchange(last_interrupt, now) < kSecond ? interrupts + 1 : 1;
-    if (interrupts == kInterruptsToGiveUp) {
-      restore_terminal(0);
-      tell_user("giving up on the job; what it had not shown may not be saved");
-      return signal;
-    }
+    if (is_our_own(info)) continue;
+    const FrontSignal news{signal, needs_passing_on(info), is_ignored(signal),
+                           witness.group_of(info)};
+    ::send(supervisor.get(), &news, sizeof news, MSG_NOSIGNAL);
+    if (!news.is_ignored) insistence.hear(signal, read_clock());
   }
 }
 
@@ -219,22 +238,30 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
     return system_error("socketpair");
   Fd ours(ends[0]), theirs(ends[1]);
+  void* const shared =
+      ::mmap(nullptr, sizeof(Pulse), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (shared == MAP_FAILED) return system_error("mmap");
+  Pulse& pulse = *new (shared) Pulse;
+  pulse.beat(read_clock());
+  note_device_of_share(client.mount.device);
   save_terminal();
   const Result<pid_t> forked = own_terminal().fork(OwnTerminal::Child::supervisor);
   AHEAD_TRY(forked);
   const pid_t supervisor = *forked;
   if (supervisor == 0) {
     ours = Fd();  // or it would not hear that we have ended before the job began
-    supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), start);
+    supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), pulse,
+              start);
   }
   theirs = Fd();
+  GroupWitness witness;
   Result<Fd> hold = client.hold_exit(kUnlessDetached);
   if (!hold && temp) clean_up(*temp);
   AHEAD_TRY(hold);
   client.socket.close_passed();
   ::send(ours.get(), "", 1, MSG_NOSIGNAL);
 
-  const std::optional<int> status = await_status(ours, signals, *hold);
+  const std::optional<int> status = await_status(ours, signals, witness, pulse, *hold);
   if (!status || WIFSIGNALED(*status)) restore_terminal(supervisor);
   if (status) return *status;
   int ending = 0;

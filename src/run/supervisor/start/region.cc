@@ -11,6 +11,7 @@
 
 #include "base/durable.h"
 #include "run/supervisor/start/dead_holder.h"
+#include "run/supervisor/start/notice.h"
 #include "wire/local/temp_folder.h"
 
 namespace ahead::run {
@@ -132,7 +133,7 @@ void end_supervisor(int status) {
 
 void abandon_job(const std::string& why, int status) {
   restore_terminal(::getpid());  // first, or the message would go with an editor's screen
-  tell_user(why + ". The job has been ended; what it had not shown may not be saved.");
+  tell_user_in_passing(why + ". The job has been ended; what it had not shown may not be saved.");
   kill_descendants();
   end_supervisor(status);
 }

@@ -6,6 +6,7 @@
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 
@@ -135,6 +136,12 @@ void Copier::read_keys() {
 
 void Copier::write_keys() {
   const ssize_t written = ::write(ends_.master.get(), keys_.data(), keys_.size());
+  if (termios modes; written > 0 && ::tcgetattr(ends_.slave.get(), &modes) == 0 &&
+                     (modes.c_lflag & (ISIG | NOFLSH)) == ISIG) {
+    is_interrupted_ |= std::ranges::any_of(keys_.substr(0, written), [&](cc_t key) {
+      return key != _POSIX_VDISABLE && (key == modes.c_cc[VINTR] || key == modes.c_cc[VQUIT]);
+    });
+  }
   if (written >= 0 || errno != EAGAIN) keys_.erase(0, written < 0 ? keys_.size() : written);
 }
 
@@ -147,8 +154,11 @@ bool Copier::read_terminal() {
   bytes_read_ += got;
   queue_.add_from_kernel({packet + 1, static_cast<size_t>(got - 1)});
   if (packet[0] & (TIOCPKT_STOP | TIOCPKT_START)) is_paused_ = packet[0] & TIOCPKT_STOP;
-  // Ctrl-C ends a flood at once, and not a window later.
-  if (packet[0] & TIOCPKT_FLUSHWRITE && queue_.ready_bytes() > kKernelBytes) queue_.discard_ready();
+  // Ctrl-C ends a flood at once, and not a window later. Ctrl-Z flushes too, but its command
+  // will go on.
+  if (packet[0] & TIOCPKT_FLUSHWRITE && std::exchange(is_interrupted_, false) &&
+      queue_.ready_bytes() > kKernelBytes)
+    queue_.discard_ready();
   return true;
 }
 

@@ -54,8 +54,9 @@ class Copier {
   Fd signals_, wake_;
   std::string keys_;  // that the terminal has had no room for
   FromCopier told_;
-  bool has_screen_ = true;  // false in the background
-  bool is_paused_ = false;  // by Ctrl-S
+  bool has_screen_ = true;       // false in the background
+  bool is_paused_ = false;       // by Ctrl-S
+  bool is_interrupted_ = false;  // by a key whose flush has yet to be read
   bool has_read_all_ = false;
   uint64_t bytes_read_ = 0;  // from the terminal
   Time last_read_ = 0;

@@ -185,7 +185,11 @@ void OwnTerminal::send_notices_to_copier() const {
 }
 
 bool OwnTerminal::has_reached_command(const signalfd_siginfo& info) const {
-  return screen_ ? static_cast<pid_t>(info.ssi_pid) == leader_ : info.ssi_code == SI_KERNEL;
+  if (screen_) return static_cast<pid_t>(info.ssi_pid) == leader_;
+  // The kernel tells a session's leader alone of a hang-up, and an inherited alarm is ours alone.
+  const bool is_for_group = info.ssi_signo == SIGINT || info.ssi_signo == SIGQUIT ||
+                            (info.ssi_signo == SIGHUP && ::getsid(0) != ::getpid());
+  return info.ssi_code == SI_KERNEL && is_for_group;
 }
 
 void OwnTerminal::close(bool is_asked_for) {
