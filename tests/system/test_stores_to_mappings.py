@@ -166,6 +166,23 @@ view.close(), os.unlink("source")"""))
     assert "only copy" in centre.plain("head -qc 9 source target", status=None).output, job.errors
 
 
+def test_a_jobs_fsync_tells_of_writes_that_the_mount_has_lost_since_it_opened_the_file(lab):
+    office = lab.client("office")
+    office.plain("seq 20000 >original; : >copy")
+    writer = office.start_plain(pausing_python(lab, """data, copy = open("original", "rb").read(), os.open("copy", os.O_WRONLY)
+pause(), os.write(copy, data), pause()
+try: os.fsync(copy)
+except OSError: pause()"""), stdin=subprocess.PIPE)
+    assert writer.read_line() == "ready\n"
+    job = start_ready(office, pausing_python(lab, 'copy = os.open("copy", 0)\npause(), os.fsync(copy), os.remove("original")'))
+    office.link("--cut"), ahead(f"quota set {lab.folder} / 4KiB"), writer.tell()
+    assert writer.read_line() == "ready\n"
+    office.link("--heal"), writer.tell()
+    assert writer.read_line() == "ready\n"
+    job.tell()
+    assert "quota" in job.finish(1).errors and (office.mount / "original").exists()
+
+
 @job_or_waiting
 def test_a_store_of_the_same_bytes_gives_the_file_a_new_time(lab, flags):
     """P1, P28: or `make` would run a generator again for ever."""

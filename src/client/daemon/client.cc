@@ -140,9 +140,15 @@ class Daemon final : public Client {
   }
   std::shared_ptr<void> note_lossy_file(Ino file) override {
     // At once if this is the verdict, for which a job's batch may be waiting.
-    asio::dispatch(io_, [this, file] { jobs_.lossy_files().add(file); });
+    asio::dispatch(io_, [this, file] {
+      jobs_.lossy_files().add(file);
+      engine_.leases().count_unsaved_writes(file, 1);  // so that a job's fsync asks the mount
+    });
     return {nullptr, [this, file](void*) {
-              asio::post(io_, [this, file] { jobs_.lossy_files().remove(file); });
+              asio::post(io_, [this, file] {
+                jobs_.lossy_files().remove(file);
+                engine_.leases().count_unsaved_writes(file, -1);
+              });
             }};
   }
   std::shared_ptr<void> note_mapped_file(Ino file, SaveStores save_stores) override {

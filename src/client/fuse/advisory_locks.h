@@ -27,8 +27,6 @@ class AdvisoryLocks {
   };
 
   Result<std::unique_ptr<Held>> add(Ino ino);
-  // Once locked, the file is leased no more, and a job that has a lease on it breaks that.
-  bool is_leased(Ino ino) const { return is_held(AdvisoryLock::leased, ino); }
   bool is_held(AdvisoryLock kind, Ino ino) const;
 
  private:

@@ -59,21 +59,6 @@ Result<Inode> admit(Request& request, Ino ino, int flags) {
   return request.mount.share.inode(ino);
 }
 
-// Waits for a job on this machine that has a lease on the file, and then brings `inode` up to date.
-Result<std::unique_ptr<AdvisoryLocks::Held>> lock_against_jobs(Request& request, Inode& inode) {
-  AdvisoryLocks& advisory_locks = request.mount.advisory_locks;
-  auto made = advisory_locks.add(inode.ino);
-  if (made && advisory_locks.is_leased(inode.ino)) {
-    for (; advisory_locks.is_leased(inode.ino);
-         std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
-      AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));  // it may have truncated
-    }
-    tell_size(request.mount, inode.ino);
-  }
-  if (const Result<Inode> latest = request.mount.share.inode(inode.ino)) inode = *latest;
-  return made;
-}
-
 bool may_open_by_number(Request& request) {
   const std::optional<SystemCall>& call = request.walk().call();
   return !call || call->paths.empty() ||
@@ -92,7 +77,7 @@ void expect_stores(MountState& mount, Handle& handle, fuse_file_info& file) {
 }
 
 Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fuse_file_info& file) {
-  auto locked = (file.flags & O_ACCMODE) == O_RDWR ? lock_against_jobs(request, inode)
+  auto locked = (file.flags & O_ACCMODE) == O_RDWR ? request.mount.advisory_locks.add(inode.ino)
                                                    : std::unique_ptr<AdvisoryLocks::Held>();
   AHEAD_TRY(locked);
   if (file.flags & kOpenedToExecute) {
