@@ -10,6 +10,9 @@ Found by: a review of the known issues
 **Fix.** A killed process gets no later date: it goes back to its first open guess, and dies there. Steps that go without a date, since a colleague keeps reading the file, now have `alive_at`,
 which only another's change makes late. A process whose changes can have neither takes the exit keeper's hold, as one that has outlived its command always did. That is a very large one, or any while dates are paused.
 
+**A wrong first try** dropped the steps of a command that Ctrl-C had ended, although a colleague had only looked at the file. Those are promised to be saved, and `test_interrupts.py` said so.
+They now keep their first date as `alive_at`, and go back only if that fails.
+
 **Not built.** A hold for every process that changes anything. Each compiler would ask the keeper three times, each rollback would fence the job, and the hold rests on a clock.
 
 **Cost.** A process is rolled back if a colleague changes its file during three round trips running. A very large writer that is killed in an outage stays until the link is back.

@@ -13,13 +13,14 @@ from operator_rig import ends_within
 from test_ended_jobs import check_that_a_later_save_stands, exit_keeper, has_no_batches, is_gone, prepare
 
 
-@trigger("SIGKILL", "SIGTERM", "a child")
+@trigger("SIGKILL", "SIGTERM", "SIGINT", "a child")
 def test_a_killed_process_of_a_running_job_changes_nothing_once_it_has_gone(lab, case):
     """P1, P12: a user kills a command that hangs in an outage, sees it gone, and runs it again elsewhere."""
     office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
     centre.plain("echo start >result")
     os.mkfifo(go := lab.scratch / "go")
-    program = script_file(lab, f"""import os, time
+    program = script_file(lab, f"""import os, signal, time
+signal.signal(signal.SIGINT, signal.SIG_DFL)
 file = os.open("result", os.O_WRONLY); os.fstat(file); print(os.getpid(), flush=True)
 open("{go}").readline(); os.write(file, b"old  \\n"); os.fsync(file); time.sleep(600)""")
     script = f"{PYTHON} {program} & read" if case == "a child" else f"{PYTHON} {program} || :; read"
@@ -29,7 +30,7 @@ open("{go}").readline(); os.write(file, b"old  \\n"); os.fsync(file); time.sleep
         eventually(lambda: has_no_batches(office))
         office.link("--cut"), line.write("\n")
         eventually(lambda: not has_no_batches(office))
-    os.kill(pid, signal.SIGTERM if case == "SIGTERM" else signal.SIGKILL)
+    os.kill(pid, getattr(signal, case, signal.SIGKILL))
     eventually(lambda: is_gone(pid), 30)
     time.sleep(8)  # longer than any batch lives
     assert centre.plain("cat result; echo new >result; sync result").output == "start\n"

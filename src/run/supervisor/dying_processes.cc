@@ -83,25 +83,28 @@ void take_back_ended(Process& process, Blame& blame) REQUIRES_JOB_LOCK {
 
 }  // namespace
 
-bool was_killed(const Process& process) {
+uint64_t killers_of(const Process& process) {
   if (process.state == Process::State::running) {
     // The reaper has yet to hear of it.
     const int signal =
         process.real_pid && is_dead(process.real_pid) ? await_death(process.real_pid) : 0;
-    return signal != 0 && !is_own_doing(process, signal);
+    return signal != 0 && !is_own_doing(process, signal) ? bit_of(signal) : 0;
   }
-  for (const Checkpoint* one = process.checkpoint; one; one = one->earlier) {
-    if (one->signals_due & ~process.raised) return true;
-  }
-  return false;
+  uint64_t due = 0;
+  for (const Checkpoint* one = process.checkpoint; one; one = one->earlier) due |= one->signals_due;
+  return due & ~process.raised;
 }
 
-void blame_the_killed(Blame& blame) {
+bool blame_the_killed(Blame& blame, uint64_t spared) {
+  bool has_spared = false;
   job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {
-    if (!was_killed(process) || last_change_of_family(process) <= job().journal.confirmed) return;
+    const uint64_t killers = killers_of(process);
+    if (!killers || last_change_of_family(process) <= job().journal.confirmed) return;
+    if (!(killers & ~spared)) return void(has_spared = true);
     take_back_ended(process, blame);
     blame.add_cause({process.name, "was killed"});
   });
+  return has_spared;
 }
 
 void offer_exit_file(const JobClient& client) {

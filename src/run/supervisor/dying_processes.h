@@ -30,11 +30,11 @@ namespace ahead::run {
 // Lets the job's processes reach this daemon's keeper.
 void offer_exit_file(const JobClient& client);
 
-// Whether a signal from outside has ended it, so that its end may have been seen.
-bool was_killed(const Process& process) REQUIRES_JOB_LOCK;
+// The signals from outside that have ended it, so that its end may have been seen.
+uint64_t killers_of(const Process& process) REQUIRES_JOB_LOCK;
 // Before unconfirmed steps get a later date. The killed go back to their first open guess, and die
-// there.
-void blame_the_killed(Blame& blame) REQUIRES_JOB_LOCK;
+// there. Returns whether any does not, since only `spared` signals have ended it.
+bool blame_the_killed(Blame& blame, uint64_t spared) REQUIRES_JOB_LOCK;
 
 class DyingProcesses {
  public:

@@ -21,7 +21,7 @@ bool has_running_or_killed_processes() REQUIRES_JOB_LOCK {
   if (job().first_process && job().first_process->state == Process::State::running) return true;
   bool any = false;
   job().processes.for_each([&](const Process& process) REQUIRES_JOB_LOCK {
-    any |= process.state == Process::State::running || was_killed(process);
+    any |= process.state == Process::State::running || killers_of(process) != 0;
   });
   return any;
 }

@@ -399,13 +399,17 @@ void Pipeline::redate_late_batch(const Pending& batch) {
       batch.verdict, without_repeats(steps_in(batch.range), batch.spoiled), round_trip_);
   const JobLock lock;
   const BatchRange unconfirmed = close_unconfirmed();
-  blame_the_killed(remedy.blame);
+  // What a command has done before Ctrl-C is saved, unless it would overwrite a later change.
+  const bool has_dead =
+      blame_the_killed(remedy.blame, batch.verdict.was_overtaken() ? 0 : kKeySignals);
   for (Pending& survivor : pending_) {
+    if (has_dead && !survivor.alive_at && survivor.date.epoch) survivor.alive_at = survivor.date;
     if (survivor.date.epoch && remedy.date.epoch)
       survivor.date = later_of(survivor.date, remedy.date);
     if (survivor.range.after->at < job().looks.undated_through)
       survivor.dated_through = std::min(survivor.dated_through, remedy.dated_through);
-    if (survivor.dated_through != UINT64_MAX) survivor.alive_at = batch.verdict.clock;
+    if (!has_dead)
+      survivor.alive_at = survivor.dated_through == UINT64_MAX ? std::nullopt : batch.verdict.clock;
   }
   if (remedy.goes_unguarded) pending_.front().alive_at.reset();
   if (remedy.blame.wrong.empty()) return unsend();
