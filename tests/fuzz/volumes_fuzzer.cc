@@ -17,6 +17,7 @@
 #include "server/sequencer/sequencer.h"
 #include "server/store/fsck.h"
 #include "share_in_memory.h"
+#include "wire/protocol/locks.h"
 
 namespace ahead::server {
 namespace {
@@ -307,6 +308,36 @@ class Site {
     return batch;
   }
 
+  // Kept locks, take-overs, hints, parts of long writes, access lists and expiries.
+  Batch invent_batch_for_file(VolumeId volume, size_t user) {
+    constexpr Verb kVerbs[] = {Verb::lock, Verb::lock, Verb::write, Verb::set_xattrs};
+    const Ino file = number(volume, 1, 4);
+    std::vector<Step> steps;
+    for (size_t count = 1 + inventor_.below(3); count > 0; count--) {
+      Mutation step{.verb = kVerbs[inventor_.below(std::size(kVerbs))], .ino = file};
+      for (size_t flags = inventor_.below(3); flags > 0; flags--)
+        step.flags |= 1u << inventor_.below(32);
+      step.mode = inventor_.below(Mutation::kTakeOver + 1);
+      step.owner = inventor_.below(3) ?: kKeeper;
+      inventor_(step.offset, step.length, step.data);
+      steps.emplace_back(step);
+    }
+    Batch batch = next_batch(user, steps);
+    batch.stream = StreamId{leases_[user].first + inventor_.below(2)};
+    inventor_(batch.expires, batch.doubted_groups);
+    return batch;
+  }
+
+  AskWarnings invent_wish() {
+    auto wish = inventor_.make<AskWarnings>();
+    for (Subject& fact : wish.facts) {
+      if (inventor_.below(8) > 0)
+        fact.aspect = Aspect(inventor_.below(size_t(Aspect::attributes) + 1));
+      if (fact.aspect != Aspect::name) fact.name.clear();
+    }
+    return wish;
+  }
+
   void fetch(Volume& volume, size_t user, const Request& request) {
     const Caller& caller = *volume.callers[user];
     Fetch fetch(volume.share, caller.user, *caller.handles, request.question, true);
@@ -318,7 +349,10 @@ class Site {
     Volume& volume = volumes_[inventor_.below(2)];
     const size_t user = 1 + inventor_.below(2), turn = inventor_.below(32);
     if (!volume.callers[user]->current || turn == 0) return connect(volume, user);
-    if (turn < 14) return submit(volume, user, invent_batch(user));
+    if (turn < 11) return submit(volume, user, invent_batch(user));
+    if (turn < 14) return submit(volume, user, invent_batch_for_file(id_of(volume), user));
+    if (turn == 14) return submit(volume, user, invent_wish());
+    if (turn == 15) return submit(volume, user, inventor_.make<Mark>());
     if (turn < 17) return submit(volume, user, inventor_.make<KeepLeases>());
     if (turn == 17) return submit(volume, user, inventor_.make<EndStream>());
     if (turn == 18) return submit(volume, user, inventor_.make<KeepOpen>());

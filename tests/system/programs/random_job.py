@@ -9,8 +9,9 @@ import sys
 import time
 
 HELLO, BATCH, WANT, MORE_INOS, ASK_LINK, REPORT, ASK_STATUS, WARM, ASK_LOCK, ASK_SERVERS, OPEN_FILES = range(11)
+GUARDED_FOLDER, ASK_WARNINGS, MARK, OUTDATED_INODES = range(11, 15)
 CREATE, LINK, REMOVE, RENAME, SET_ATTRIBUTES, RESIZE, WRITE, ZERO, SET_XATTRS, LOCK = range(10)
-FIRST_VERB, FETCH_TREE, LIST_QUOTAS, WORD = 8, 3, 16, 2**64
+FIRST_VERB, FETCH_TREE, LIST_QUOTAS, FENCE_STREAM, WORD = 8, 3, 16, 25, 2**64
 address, version = f"/proc/self/fd/{os.open(sys.argv[1], os.O_PATH)}/socket", int(sys.argv[2])
 
 
@@ -32,9 +33,9 @@ def connect():
     return daemon
 
 
-def welcome(daemon, command=b"x"):
+def welcome(daemon, command=b"x", former=0):
     """Returns it as if it held nothing but numbers, which is so at both its ends."""
-    daemon.sendall(frame(encode(HELLO, version, b"", command)))
+    daemon.sendall(frame(encode(HELLO, version, b"", command) + (encode(0, 0, encode(1, former)) if former else b"")))
     while not (length := struct.unpack("<I", daemon.recv(4, socket.MSG_WAITALL))[0]):
         continue
     kind, *body = daemon.recv(length, socket.MSG_WAITALL)
@@ -48,19 +49,19 @@ def lease_reader(daemon):
     return next(reader for reader, clock in zip(numbers, numbers[1:]) if reader < 2**16 and before <= clock <= after)
 
 
-def greet(daemon, command=b"x"):
+def greet(daemon, command=b"x", former=0):
     """Returns the job's stream."""
-    return welcome(daemon, command)[0]
+    return welcome(daemon, command, former)[0]
 
 
 class Inventor:
     """Most of what it makes up is plausible, or nothing would get past the first check."""
 
     def __init__(self, seed, inodes):
-        self.random, self.known = random.Random(seed), inodes
+        self.random, self.known, self.stream = random.Random(seed), inodes, 0
 
     def begin(self, stream):
-        self.stream, self.batch, self.made = stream, 0, [stream + 1]
+        self.former, self.stream, self.batch, self.made = self.stream, stream, 0, [stream + 1]
 
     def rarely(self, odd, usual):
         return odd if self.random.random() < 0.01 else usual
@@ -90,7 +91,8 @@ class Inventor:
                 out += self.random.choice([lambda: encode(0, relative("folder", self.inode()), self.name(), 0), lambda: encode(
                     self.random.randrange(1, 4), relative("ino", self.inode()), self.count())])()
                 continue
-            flags = self.random.choice([0, 0, 1 << self.random.randrange(14), self.rarely(self.random.getrandbits(23), 0)])
+            flags = self.random.choice([0, 0, 1 << self.random.randrange(14), 1 << self.random.randrange(14, 32),
+                                        self.rarely(self.random.getrandbits(32), 0)])
             out += encode(FIRST_VERB + verb, flags, relative("time", self.rarely(self.count(), time.time_ns())))
             if verb == CREATE:
                 self.made.append(self.made[-1] + 1)
@@ -103,24 +105,28 @@ class Inventor:
                             SET_ATTRIBUTES: lambda: [0o755, *(self.count() for _ in range(4))], RESIZE: lambda: [self.count()],
                             WRITE: lambda: [self.count(), self.data()], ZERO: lambda: [self.count(), self.count()],
                             SET_XATTRS: lambda: [self.data()],
-                            LOCK: lambda: [self.random.randrange(3), 1, self.count(), self.count()]}.get(verb, list)())
+                            LOCK: lambda: [self.random.randrange(4), 1, self.count(), self.count()]}.get(verb, list)())
         return out
 
     def message(self):
-        kind = self.random.choice([BATCH] * 12 + [WANT] * 8 + [*range(MORE_INOS, OPEN_FILES + 1)])
+        kind = self.random.choice([BATCH] * 12 + [WANT] * 8 + [*range(MORE_INOS, OUTDATED_INODES + 1)])
         if kind == BATCH:
             self.batch += 1
             after = self.random.choice([0, 0, self.batch - 1, self.random.randrange(self.batch)])
-            body = encode(self.stream, self.rarely(self.count(), self.batch), self.rarely(self.count(), after), self.steps(), 0)
+            stream = self.random.choice([self.stream] * 9 + [self.former])
+            body = encode(stream, self.rarely(self.count(), self.batch), self.rarely(self.count(), after), self.steps(), 0)
         elif kind == WANT:
             root = self.random.choice([b"\0", b"\1" + self.random.randbytes(32)])
             body = encode(self.count(), self.rarely(9, self.random.randrange(5)), self.random.randrange(2), self.inode(), self.name(),
                           self.count()) + root + encode(self.count(), self.count(), self.count(), self.name() + b"/" + self.name())
         elif kind == ASK_SERVERS:
             body = self.random.choice([encode(FETCH_TREE, 1, self.inode(), self.count(), self.count(), self.random.randrange(2)),
-                                       encode(LIST_QUOTAS, self.inode())])
+                                       encode(LIST_QUOTAS, self.inode()), encode(FENCE_STREAM, self.inode(), self.former)])
         else:
             body = encode(*{REPORT: [*(1 for _ in range(8)), 1, self.data(), 1], WARM: [self.inode()], OPEN_FILES: [1, self.inode()],
+                            GUARDED_FOLDER: [os.path.dirname(__file__).encode() + b"/" + self.name()],
+                            ASK_WARNINGS: [self.stream, 1, self.rarely(9, self.random.randrange(4)), self.inode(), self.name()],
+                            MARK: [self.stream, self.count(), self.count()], OUTDATED_INODES: [1, self.inode()],
                             ASK_LOCK: [1, self.inode(), 0, 1, 0, 1, self.count(), self.count(), 0]}.get(kind, []))
         whole = bytearray(number(kind) + body)
         if self.rarely(True, False):
@@ -132,7 +138,7 @@ def talk_at_random(seed, inodes):
     inventor = Inventor(seed, inodes)
     for _ in range(150):
         with connect() as daemon:
-            inventor.begin(greet(daemon))
+            inventor.begin(greet(daemon, former=inventor.stream))
             with contextlib.suppress(ConnectionError):
                 for _ in range(inventor.random.randrange(120)):
                     daemon.sendall(inventor.message())
@@ -147,11 +153,15 @@ def flood(how):
     print("connected", flush=True), input()
     for daemon, stream in jobs:
         write = encode(FIRST_VERB + WRITE, 0, 0, 2, 0, bytes(2**20))
-        daemon.settimeout(0.05)
+        wishes = [frame(encode(ASK_WARNINGS, stream, 1000) + b"".join(encode(0, 1, os.urandom(255)) for _ in range(1000)))
+                  for _ in range(2 if how == "wishes" else 0)]
+        daemon.settimeout(10 if wishes else 0.05)
         with contextlib.suppress(OSError):
             daemon.sendall({"halves": lambda: frame(bytes(2**25))[:-1],
                             "statuses": lambda: frame(encode(ASK_STATUS)),
                             "wants": lambda: frame(encode(WANT, 1, 1, 1, 1, b"name", 0, 0, 0, 0, 0, b"")) * 30000,
+                            "wishes": lambda: b"".join(wishes) * 100,
+                            "outdated": lambda: frame(encode(OUTDATED_INODES, 1, 1)) * 30000,
                             "batches": lambda: b"".join(frame(encode(BATCH, stream, n + 1, 0, write, 0)) for n in range(25))}[how]())
     print("sent", flush=True), sys.stdin.read()
 
