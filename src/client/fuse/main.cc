@@ -75,7 +75,6 @@ Status run(const Arguments& arguments) {
   auto gate =
       Gate::start(config->folder, host != nullptr, [&](const LocalUser& user) -> Result<Client*> {
         if (!host) return client.get();
-        if (user.uid == 0) return &host->roots_client();
         const Result<MountState*> found = host->try_find(user);
         AHEAD_TRY(found);
         return *found ? &(*found)->share.client() : nullptr;
