@@ -12,8 +12,10 @@ each case.
 **Cause.** Read; another `etcd_prefix` cures both cases. `EtcdLog::found` writes only if the prefix has no epoch, and `LocalMember::start_voting`
 joins whatever founding it then finds, since another founder may have been first. Deleting `data/cluster` empties only a member of our own.
 
-**Fix.** None yet. Have founders refuse a control record whose founding none of them proposed, with a message that names `etcd_prefix`. Give a later
-group a prefix of its own in `group add`, and add the step to the page on recovery.
+**Fix.** With an outside etcd, a founder joins only a log that it or one of its peers has founded. Otherwise it waits, and asks for a new
+`etcd_prefix`.
+
+**Cost.** A founder that dies just after writing the log needs a new prefix too.
 
 **Test.** `test_a_group_that_has_lost_most_disks_is_founded_again_on_the_surviving_store` and
 `test_a_second_group_does_not_take_the_first_groups_log_for_its_own` in `tests/system/test_outside_etcd.py`.

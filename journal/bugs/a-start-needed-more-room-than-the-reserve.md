@@ -9,8 +9,10 @@ left on device". A second start got through, in the one run that tried it. With 
 **Cause.** The copies were seen on the disk. `LocalLog::replay` writes each volume's last segment afresh, up to 32 MiB, even after a clean stop. The store keeps the
 old file as a pack, and the copy stays until the first flush, 10 s later.
 
-**Fix.** None yet. Drop a last segment whose entries are all in the store, without copying it. Otherwise copy only the entries that the store lacks, and open
-volumes in turn when room is short.
+**Fix.** A last segment that the store has in full is left alone. Any other is cut and written again in place. The entries that the store lacks still
+take their room in it.
+
+**Cost.** None.
 
 **Test.** `test_a_nearly_full_single_server_starts_again`, in
 `tests/system/test_disk_reserve.py`.

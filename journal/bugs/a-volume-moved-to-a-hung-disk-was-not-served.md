@@ -7,10 +7,12 @@ Found by: a tester of full, slow and failing disks
 sequencer for it: "down: the servers are choosing a sequencer". All its users hung for the 70 s watched, and went on once the disk thawed.
 `ahead volume create` hangs likewise (5 of 5). With that server killed instead the move works, and with it paused so does the creation.
 
-**Cause.** Read, not confirmed. `keep_catching_up` (`src/server/cluster/node.cc`) founds a volume's log only if `control()` gives `ENOENT`. `etcd::Client::any`
+**Cause.** `keep_catching_up` (`src/server/cluster/node.cc`) founds a volume's log only if `control()` gives `ENOENT`. `etcd::Client::any`
 takes that for a failure, and asks the next member. The hung one still answers `Status`, so it is a candidate, and its timeout replaces the `ENOENT`.
 
-**Fix.** None yet. Keep an `ENOENT` that a majority of members gave, whatever the rest say. Founding is conditional on there being no log anyway.
+**Fix.** Once two members have said that keys are missing or trimmed, no third is asked.
+
+**Cost.** None.
 
 **Test.** `test_a_volume_stays_usable_if_it_moves_to_a_group_with_one_hung_disk`, in
 `tests/system/test_frozen_disks.py`.

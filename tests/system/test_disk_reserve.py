@@ -20,11 +20,9 @@ for name in os.listdir():
 """
 
 
-@pytest.mark.known_bug("disk1", controls=("to_nothing",))
 @pytest.mark.parametrize("how", ["in_steps", "to_nothing"])
 def test_shortening_files_does_not_end_a_nearly_full_server(lab, how):
-    """A truncation is never refused, but one in the middle of a block stores that block anew, and a snapshot keeps the old one.
-    So the reserve goes, and the server ends."""
+    """A truncation in the middle of a block stores that block anew, and a snapshot keeps the old one."""
     disks = OwnDisks(lab, {1: 400})
     ann = lab.client("ann")
     ann.run("mkdir logs; cd logs; head -c 64M /dev/urandom | split -b 64K")
@@ -40,11 +38,9 @@ def test_shortening_files_does_not_end_a_nearly_full_server(lab, how):
     job.finish()
 
 
-@pytest.mark.known_bug("disk3", controls=("ample_room",))
 @pytest.mark.parametrize("room", ["nearly_full", "ample_room"])
 def test_a_nearly_full_single_server_starts_again(lab, room):
-    """At a start each volume copies the last segment of its log, which the store keeps too, as a pack. The copies of many volumes
-    exceed the reserve."""
+    """A start must need no room for a copy of each volume's log."""
     disks = OwnDisks(lab, {1: 600})
     ann = lab.client("ann")
     for number in range(8):
@@ -62,11 +58,10 @@ def test_a_nearly_full_single_server_starts_again(lab, room):
     assert reader.finish().output == sums
 
 
-@pytest.mark.known_bug("disk6", controls=("quota",))
 @pytest.mark.lab(servers=3)
 @pytest.mark.parametrize("limit", ["every_disk", "two_disks_of_three", "quota"])
 def test_df_shows_no_room_once_nothing_can_be_written(lab, limit):
-    """It shows what is free on the sequencer's disk, reserve included."""
+    """The reserve is not available, nor is the room of one disk while the others are full."""
     disks = OwnDisks(lab, dict.fromkeys((1, 2, 3), 400))
     ann = lab.client("ann")
     ann.plain("head -c 1M /dev/urandom >file")
@@ -81,11 +76,10 @@ def test_df_shows_no_room_once_nothing_can_be_written(lab, limit):
     assert share.f_bavail * share.f_frsize < MIB
 
 
-@pytest.mark.known_bug("disk7", controls=("blocks",))
 @pytest.mark.lab(servers=3)
 @pytest.mark.parametrize("scarce", ["inodes", "blocks"])
 def test_disks_that_are_nearly_out_of_inodes_refuse_writes(lab, scarce):
-    """Only free bytes are measured. Each blob takes an inode on every server, so all run out together, and end."""
+    """Each blob takes an inode on every server, so all would run out together."""
     disks = OwnDisks(lab, dict.fromkeys((1, 2, 3), 600), inodes=2000)
     ann = lab.client("ann")
     for number in 1, 2, 3:

@@ -10,12 +10,10 @@ from replica_rig import start_move, within
 pytestmark = [needs_root, needs_loop_devices]
 
 
-@pytest.mark.known_bug("disk2", controls=("killed",))
 @pytest.mark.lab(servers=6, groups=2)
 @pytest.mark.parametrize("fault", ["hung_disk", "killed"])
 def test_a_volume_stays_usable_if_it_moves_to_a_group_with_one_hung_disk(lab, fault):
-    """The volume is handed over, and its new group never chooses a sequencer. Its log is founded only once etcd says that it has
-    none. That answer makes the next member be asked, and the hung one's timeout replaces it."""
+    """A volume's log is founded once etcd says that it has none. The hung member must not hide that answer."""
     disks = OwnDisks(lab, {5: 600}, "ext4")
     lab.volume("create", "chip", group=1)
     ann = lab.client("ann")
@@ -37,8 +35,7 @@ def test_a_volume_stays_usable_if_it_moves_to_a_group_with_one_hung_disk(lab, fa
 @pytest.mark.lab(servers=3)
 @pytest.mark.parametrize("fault", ["hung_disk", "paused"])
 def test_a_follower_whose_disk_hangs_is_no_spare(lab, fault):
-    """While nobody writes, it has applied all that there is, and its member still names a leader. So it is counted, and an
-    operator who then stops another server stops the share."""
+    """While nobody writes it seems to keep up, but an operator who stopped another server would stop the share."""
     disks = OwnDisks(lab, dict.fromkeys((1, 2), 600), "ext4")
     await_spare(lab.folder, 1)
 

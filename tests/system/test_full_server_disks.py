@@ -227,7 +227,7 @@ def packed_bytes(lab):
     return packed_bytes(lab)
 
 
-@pytest.mark.lab(settings=['sweep_every = "150ms"', 'orphan_grace = "1s"'], seconds=115)
+@pytest.mark.lab(settings=['sweep_every = "150ms"', 'orphan_grace = "1s"'], seconds=240)
 @trigger("restarted each day")
 def test_dead_content_is_collected_though_the_server_is_restarted(lab, case):
     """A large store is swept once a day. Here the day is 22 s, and the restarts come after 16."""

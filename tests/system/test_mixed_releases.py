@@ -123,22 +123,10 @@ def test_the_table_of_volumes_keeps_its_renamings_and_deletions(trigger):
         assert (sorted(lab.volumes()), backup.status) == (["/", "/cpu", "/tools"], 0), backup.errors
 
 
-@pytest.mark.known_bug("upgrade3", controls=["control"])
 @needs_earlier
 @pytest.mark.parametrize("other_group", ["old", "control"])
 def test_a_job_that_writes_to_an_old_group_keeps_the_access_lists_of_a_new_one(other_group):
-    """Promise (P1, P70; access-lists.md): a volume takes lists once its own group is upgraded, they hold on every new client,
-    and only a list on a folder above an old group's volume need be avoided.
-
-    Symptom: /chip is on an upgraded group, and /build on one that is still old. A job of a new client reads a file of /chip
-    that a colleague has just edited, and writes to /build. From then on that client shows the file without its list, and with
-    the narrowed mode, in jobs and on the mount: a user whom the list lets in gets EACCES, and `sed -i` by the owner removes the
-    list on the servers.
-
-    Cause: the correction of the wrong guess comes by way of /build's sequencer, which decodes and encodes it, and so drops
-    `granted` and `lists` (server/sequencer/spanning/questions.cc answers as if to the newest version). Index::put_inode
-    (client/cache/index.cc) lets that copy replace a sound one of the same version, and is_right() (server/store/lists.cc)
-    confirms a bare version from any client."""
+    """The correction of a wrong guess about the new group comes by way of the old one, which knows no lists."""
     with earlier_lab(servers=2, groups=2) as lab:
         earlier(f"volume create {lab.folder} chip --group 1")
         earlier(f"volume create {lab.folder} build --group 2")

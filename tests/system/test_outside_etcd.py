@@ -32,7 +32,6 @@ def await_service_or_refusal(lab, numbers, may_refuse):
     return one_says("ready: the sequencer")
 
 
-@pytest.mark.known_bug("setup4", controls=("new-prefix",))
 @pytest.mark.parametrize("settings", [[], ["cluster.etcd_prefix = 'new/'"]], ids=["as-documented", "new-prefix"])
 def test_a_group_that_has_lost_most_disks_is_founded_again_on_the_surviving_store(lab, settings):
     use_an_outside_etcd(lab)
@@ -49,7 +48,6 @@ def test_a_group_that_has_lost_most_disks_is_founded_again_on_the_surviving_stor
         assert fresh_client(lab).plain("cat f").output == "kept\n"
 
 
-@pytest.mark.known_bug("setup4", controls=("own-prefix",))
 @pytest.mark.parametrize("prefix", ["", "etcd_prefix = 'second/'"], ids=["usual-prefix", "own-prefix"])
 def test_a_second_group_does_not_take_the_first_groups_log_for_its_own(lab, prefix):
     setting = use_an_outside_etcd(lab)

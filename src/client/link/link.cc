@@ -102,7 +102,12 @@ void Link::ask_sequencer(Request request, Session::OnReply on_reply) {
 }
 
 void Link::tell(const ToServer& message) {
-  if (current_) current_->connection->send(encode(message));
+  if (!current_) return;
+  // A job can send these without end, and nothing answers them. A lost one costs only time.
+  if (std::holds_alternative<AskWarnings>(message) &&
+      current_->connection->queued_bytes() > kJobMessageBytes)
+    return;
+  current_->connection->send(encode(message));
 }
 
 void Link::watch(std::vector<Ino> folders) {
@@ -224,6 +229,12 @@ void Link::receive(Line& line, const std::string& bytes) {
                              timing_.note_past_reading(wall_time().count(), judgement.time_of_day);
     if (has_stepped && options_.on_timing) options_.on_timing();
     options_.on_fullness(options_.volume, judgement.is_full);
+    // An older sequencer drops what it does not know from the inodes of other volumes that it
+    // passes on, such as their access lists. Those are fetched from their own volume instead.
+    if (version_ < kHolesVersion) {
+      std::erase_if(judgement.facts.inodes,
+                    [this](const Inode& inode) { return volume_of(inode.ino) != options_.volume; });
+    }
     take(judgement);
   }
 }

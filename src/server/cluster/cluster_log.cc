@@ -100,6 +100,11 @@ bool ClusterLog::has_room() const {
   return view.majority_has_room() || !view.hears_majority();
 }
 
+bool ClusterLog::has_spent_reserve() const {
+  return !context_.peers.view().majority(
+      [](const Report& voter) { return !voter.has_spent_reserve; });
+}
+
 void ClusterLog::release(Position position) {
   context_.peers.publish([&](Report& self) { self.released = position; });
 }
@@ -128,6 +133,8 @@ Result<bool> ClusterLog::accept_store() {
   read_timeouts_ = timed_out ? std::min(read_timeouts_ + 1, kMostDoublings) : 0;
   if (!control) return false;
   const auto& [id, start] = control->founding;
+  // An outside etcd may hold the log of others, which LocalMember looks into.
+  if (!context_.config.runs_member() && context_.peers.view().self.founding) return false;
   if (!context_.config.guest && context_.peers.view().self.has_no_past) context_.peers.join(id);
   if (const Report self = context_.peers.view().self; self.has_no_past || self.founding_id != id)
     return false;

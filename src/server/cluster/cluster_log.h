@@ -39,6 +39,7 @@ class ClusterLog final : public Log {
   void step_aside(Epoch epoch) override;
   void catch_up(std::function<void(bool)> done) override;
   bool has_room() const override;
+  bool has_spent_reserve() const override;
   FormatVersion common_version() const override;
   FoundingId founding() const override { return accepted_in_.value_or(FoundingId::none); }
   void release(Position position) override;

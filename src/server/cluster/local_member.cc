@@ -61,11 +61,12 @@ Status LocalMember::run(std::stop_token stop) {
     report_crash();
     return kept;
   }
+  starting_since_ = Clock::now();
   context_.peers.publish([](Report& self) { self.admitted = true; });
   while (rest(stop, context_.peers.view().self.votes ? 500ms : 20ms)) {
     const auto control = context_.etcd_log.recent_control(kCallTimeout);
-    if (control) context_.peers.join(control->founding.id);
-    if (control) context_.peers.learn(control->membership);
+    if (control && !founding_) context_.peers.join(control->founding.id);
+    if (control && !founding_) context_.peers.learn(control->membership);
     if (context_.peers.take_left_behind()) AHEAD_TRY(incarnation_.trust());
     AHEAD_TRY(start_voting(0, bool(control)));
     if (!control && !founding_) say(control.error().message);
@@ -388,6 +389,17 @@ Status LocalMember::start_voting(uint64_t learner, bool etcd_works) {
     const auto control = made ? context_.etcd_log.control(kCallTimeout) : made.error();
     if (!control) {
       say(control.error().message);
+      return {};
+    }
+    // Emptying the disks leaves the log in an etcd that is not ours.
+    const auto is_in_it = [&](const Report& one) {
+      return !one.has_no_past && one.founding_id == control->founding.id;
+    };
+    if (!context_.config.runs_member() && control->founding.id != proposed_.id &&
+        !is_in_it(view.self) && std::ranges::none_of(view.heard, is_in_it)) {
+      if (Clock::now() > starting_since_ + kCallTimeout * 3)
+        say("etcd has a log that none of these servers has founded: give them a new "
+            "cluster.etcd_prefix");
       return {};
     }
     context_.peers.join(control->founding.id);  // another founder may have been first

@@ -24,6 +24,7 @@ using namespace std::chrono_literals;
 constexpr auto kUpkeepInterval = 500ms;
 constexpr auto kMeasuringInterval =
     100ms;  // what users write in this time comes out of the reserve
+constexpr uint64_t kTurnsOfAHungDisk = 6s / kMeasuringInterval;
 constexpr uint64_t kLeastSpareBytes = 16 * kMiB;  // that a copy leaves for etcd and the blobs
 constexpr char kFounderFile[] = "/founder";       // see Node::founded_on()
 
@@ -168,10 +169,10 @@ struct Node::Parts {
   }
 
   // An operator may have given any of these a disk of its own.
-  bool has_full_disk() const {
+  bool any_disk(bool (*holds)(const std::string&)) const {
     return std::ranges::any_of(
         std::array{"", "/store", "/cluster", "/cluster/parcels", "/cluster/etcd"},
-        [this](const char* part) { return is_nearly_full(options.data + part); });
+        [&](const char* part) { return holds(options.data + part); });
   }
 
   bool has_full_volume() {
@@ -182,13 +183,23 @@ struct Node::Parts {
 
   // A volume's log goes through its host's etcd member too.
   Status keep_measuring(std::stop_token stop) {
+    uint64_t probes = 0, turns_without_probe = 0;
     do {
-      const bool full = has_full_disk() || (options.host && host.peers.view().self.full);
-      const bool of_volume = has_full_volume();
-      if (const Report was = peers.view().self;
-          was.full == full && was.has_full_volume == of_volume)
-        continue;
-      peers.publish([&](Report& self) { self.full = full, self.has_full_volume = of_volume; });
+      const Report was = peers.view().self,
+                   of_host = options.host ? host.peers.view().self : Report{};
+      turns_without_probe =
+          std::exchange(probes, was.disk_probes) == was.disk_probes ? turns_without_probe + 1 : 0;
+      const auto signs = [](auto& self) {
+        return std::tie(self.full, self.has_spent_reserve, self.has_full_volume,
+                        self.has_hung_disk);
+      };
+      const std::tuple now(
+          of_host.full || any_disk([](const std::string& path) { return is_nearly_full(path); }),
+          of_host.has_spent_reserve || any_disk([](const std::string& path) {
+            return DiskRoom::at(path).has_spent_reserve();
+          }),
+          has_full_volume(), turns_without_probe >= kTurnsOfAHungDisk);
+      if (signs(was) != now) peers.publish([&](Report& self) { signs(self) = now; });
     } while (rest(stop, kMeasuringInterval));
     return {};
   }

@@ -135,6 +135,7 @@ void ConnectionHandler::read_reply(JobRef job) {
   }
   Reply reply = job->answer();
   if (!services_.store.latest().sound()) return close();
+  if (reply.space && !services_.log.has_room()) reply.space->free_bytes = 0;
   reply.id = request.id;
   reply.point = services_.store.point();
   audit_answer(*connection_, reply);

@@ -19,8 +19,10 @@ struct DiskRoom {
   uint64_t for_compaction() const { return above(reserve / 4); }
   // Whatever is under way in the background stops here.
   bool is_exhausted() const { return free < reserve / 4; }
+  bool has_spent_reserve() const { return free < reserve / 2; }
 
   uint64_t free = 0, reserve = 0;
+  bool lacks_inodes = false;  // they have a reserve too
 
  private:
   uint64_t above(uint64_t floor) const { return free - std::min(free, floor); }

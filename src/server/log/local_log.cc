@@ -54,6 +54,11 @@ bool LocalLog::has_room() const {
   return std::ranges::none_of(disks_, [](const std::string& path) { return is_nearly_full(path); });
 }
 
+bool LocalLog::has_spent_reserve() const {
+  return std::ranges::any_of(
+      disks_, [](const std::string& path) { return DiskRoom::at(path).has_spent_reserve(); });
+}
+
 void LocalLog::release(Position position) {
   std::lock_guard lock(mutex_);
   released_ = position;
@@ -101,7 +106,17 @@ Status LocalLog::replay(Position applied, LogListener& listener) {
     // After a kill or a failed fsync the file may read well without being on the disk.
     if (first == segments_.back()) {
       AHEAD_TRY(check_reaches_mark(std::max(last_, first - 1 + contents->entries.size())));
-      AHEAD_TRY(replace_file(path, std::string_view(*bytes).substr(0, contents->sound_bytes)));
+      // In place, since the disk may be full. It is about to be dropped if the store has it all.
+      if (first - 1 + contents->entries.size() > last_) {
+        if (::truncate(path.c_str(), static_cast<off_t>(contents->sound_bytes)) != 0)
+          return system_error(path);
+        const auto file = open_file(path, O_WRONLY);
+        AHEAD_TRY(file);
+        AHEAD_TRY(
+            write_all(file->get(), std::string_view(*bytes).substr(0, contents->sound_bytes)));
+        if (::fsync(file->get()) != 0) return system_error(path);
+        AHEAD_TRY(sync_path(folder_));
+      }
     }
     auto& entries = contents->entries;
     entries.erase(entries.begin(), entries.begin() + std::min(last_ + 1 - first, entries.size()));

@@ -31,6 +31,7 @@ class LocalLog final : public Log {
   void confirm(Epoch, std::function<void()> done) override { done(); }
   void catch_up(std::function<void(bool)> done) override { done(replayed_); }
   bool has_room() const override;
+  bool has_spent_reserve() const override;
   void release(Position position) override;
 
  private:

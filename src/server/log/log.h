@@ -107,6 +107,8 @@ class Log {
 
   // False while so many disks are nearly full that nothing but removals should be appended.
   virtual bool has_room() const = 0;
+  // The same disks have less than half of their reserve left.
+  virtual bool has_spent_reserve() const { return false; }
 
   // The newest version that every server is known to understand; 0 while one does not answer.
   virtual FormatVersion common_version() const { return kNewestVersion; }

@@ -21,7 +21,8 @@ struct Sequencer::Trial {
                 all.warnings_.foretold_time({batch.stream, &caller})),
         date_check(all.backdating_, batch, attempt.admission.date),
         transaction(state, stamper, date_check, all.long_writes_, all.lock_turns_, all.wall_turns_,
-                    caller, batch, all.disk_full_) {}
+                    caller, batch, all.disk_full_,
+                    all.disk_full_ && all.state_.log().has_spent_reserve()) {}
   Trial(const Trial&) = delete;
   ~Trial() { state.undo(); }
 

@@ -37,7 +37,8 @@ static void keep_names_apart(StateCache& state, InodeRow& row, Ino removed_from)
 
 Transaction::Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
                          LongWrites& long_writes, LockTurns& lock_turns, WallTurns& wall_turns,
-                         const Caller& caller, const Batch& batch, bool disk_full)
+                         const Caller& caller, const Batch& batch, bool disk_full,
+                         bool has_spent_reserve)
     : state_(state),
       stamper_(stamper),
       date_check_(date_check),
@@ -50,6 +51,7 @@ Transaction::Transaction(StateCache& state, BatchStamper& stamper, DateCheck& da
       session_(caller.session),
       batch_(batch),
       disk_full_(disk_full),
+      has_spent_reserve_(has_spent_reserve),
       reach_(reach_of(caller, state)) {}
 
 bool Transaction::run(Territory& territory, bool foreign_are_checked) {
@@ -264,7 +266,12 @@ bool Transaction::takes_room(const Mutation& mutation) {
     case Verb::write:
       return true;
     case Verb::zero:
-      return mutation.length < kBlockBytes;  // it frees no block, and makes a new one
+      if (mutation.length < kBlockBytes) return true;  // it frees no block, and makes a new one
+      return has_spent_reserve_ &&
+             (mutation.offset % kBlockBytes != 0 || mutation.length % kBlockBytes != 0);
+    case Verb::resize:
+      // A block that is cut is stored anew, and a snapshot may keep the old one.
+      return has_spent_reserve_ && mutation.offset % kBlockBytes != 0;
     case Verb::set_xattrs: {
       if (const auto kind = mutation.list_kind())
         return is_extended(mutation.data) &&
@@ -279,7 +286,6 @@ bool Transaction::takes_room(const Mutation& mutation) {
     case Verb::remove:
     case Verb::rename:
     case Verb::set_attributes:
-    case Verb::resize:
       return false;
   }
   return true;

@@ -21,10 +21,11 @@ namespace ahead::server {
 // Goes through one batch in order, checking each guess and making each mutation tentatively.
 class Transaction final : private View {
  public:
-  // With `disk_full`, mutations that need more room are refused.
+  // With `disk_full`, mutations that need more room are refused. With `has_spent_reserve` too, so
+  // are those that cut a block in two.
   Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
               LongWrites& long_writes, LockTurns& lock_turns, WallTurns& wall_turns,
-              const Caller& caller, const Batch& batch, bool disk_full);
+              const Caller& caller, const Batch& batch, bool disk_full, bool has_spent_reserve);
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   // Guesses about other volumes are passed over if they have been checked there. If not, it stops
@@ -103,7 +104,7 @@ class Transaction final : private View {
   const bool is_server_;
   const SessionId session_;
   const Batch& batch_;
-  const bool disk_full_;
+  const bool disk_full_, has_spent_reserve_;
   Reach reach_;
   UsageMeter meter_{state_, user_};
   const InodeRow* searched_ = nullptr;  // for the last name, if nothing has changed since

@@ -98,6 +98,9 @@ class Client {
     for (const std::string& address : addresses()) {
       auto outcome = call(at(address));
       if (outcome) return outcome;
+      // Two members that lack the keys have answered, and a third that hangs must not hide that.
+      const int code = outcome.error().code;
+      if (code == why.code && (code == ENOENT || code == ESTALE)) return outcome;
       why = outcome.error();
       if (why.code != ETIMEDOUT) continue;
       avoid(address);

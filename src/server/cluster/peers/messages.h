@@ -67,8 +67,10 @@ struct Report {
   std::optional<LogPoint> opened_at;  // where its store was, for a log that is to be founded on it
   uint64_t store_foundings = 0;       // that store's LineageRow::foundings
 
-  Position copying_from = 0;     // the store that it is copying has at least so many entries
-  bool has_full_volume = false;  // some other volume of its group lies on a nearly full disk
+  Position copying_from = 0;       // the store that it is copying has at least so many entries
+  bool has_full_volume = false;    // some other volume of its group lies on a nearly full disk
+  bool has_spent_reserve = false;  // see Log::has_spent_reserve()
+  bool has_hung_disk = false;      // no probe has finished for some seconds
 
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
@@ -85,7 +87,8 @@ struct Report {
                tip_index, admitted, member_made, member, votes, informed, epoch, leading, sequencer,
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
   AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps, founding_id, has_no_past, opened_at,
-                     store_foundings, copying_from, has_full_volume)
+                     store_foundings, copying_from, has_full_volume, has_spent_reserve,
+                     has_hung_disk)
 };
 
 struct Nothing {

@@ -12,7 +12,9 @@ Answer begin_answer(const Store& store, const Identity& user, Handles& handles,
   const Request::Question& question = request.question;
   if (std::holds_alternative<FetchSpace>(question)) {
     return [&store, uid = user.uid] {
-      return Reply{.space = space_for(store.latest(), uid, store.space())};
+      Space space = store.space();
+      space.free_bytes = store.room().for_users();
+      return Reply{.space = space_for(store.latest(), uid, space)};
     };
   }
   const auto snapshot = store.snapshot();

@@ -17,6 +17,8 @@ class StateCache {
  public:
   StateCache(const State& store, Log& log, Epoch epoch, Position last, uint64_t cache_bytes);
 
+  const Log& log() const { return log_; }
+
   template <class Row>
   const Row* find(const Key<Row>& key) {
     if constexpr (HasHistory<Row>) {
