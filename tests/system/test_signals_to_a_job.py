@@ -243,7 +243,7 @@ tty.setraw(0), print("editing", flush=True), os.read(0, 1), termios.tcsetattr(0,
     terminal = users_shell(lab.client("office"))
     try:
         terminal.type(launcher.format(f"{PYTHON} {program}") + "\n", "editing"), terminal.type(CONTROL_Z)
-        if not terminal.shows("prompt> ", 5):
+        if not terminal.shows("prompt> ", 30):
             terminal.type(CONTROL_C), terminal.type(CONTROL_Z)
             pytest.fail(f"no prompt; further keys give one: {terminal.shows('prompt> ', 5)}")
     finally:

@@ -100,12 +100,4 @@ void RedoLog::change_stream(StreamId stream, uint64_t last_saved) {
 
 void RedoLog::note_made(uint64_t at) { header_->made = at; }
 
-Status RedoLog::sync_made() {
-  const std::atomic_ref synced(synced_through_);
-  const uint64_t made = header_->made;
-  if (made != synced && ::fdatasync(fd()) < 0) return system_error("the redo log");
-  synced = made;
-  return {};
-}
-
 }  // namespace ahead::inline wire

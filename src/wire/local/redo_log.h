@@ -7,7 +7,7 @@
 //
 // If the machine loses power, a run that waited would have lost the copy too, unless it had called
 // fsync, which later changes to the share do wait for. So the log is synced only along with a file
-// of its disk, lest old changes be made over that, and one of an earlier boot is not believed.
+// of $TMPDIR, lest old changes be made over that, and one of an earlier boot is not believed.
 #pragma once
 
 #include <atomic>
@@ -85,8 +85,6 @@ class RedoLog {
   void trim(uint64_t released);
   // Every change up to here has been made. Any thread may call it.
   void note_made(uint64_t at);
-  // Before a file on its disk is synced. Any thread may call it.
-  Status sync_made();
   // The old one has been fenced.
   void change_stream(StreamId stream, uint64_t last_saved);
 
@@ -101,7 +99,7 @@ class RedoLog {
   Fd file_;
   std::unique_ptr<RedoHeader, Unmap> header_;
   std::deque<Extent> frames_;
-  uint64_t freed_through_ = 0, synced_through_ = 0;
+  uint64_t freed_through_ = 0;
 };
 
 }  // namespace ahead::inline wire

@@ -25,7 +25,7 @@ constexpr uint64_t kSizeThatAnyDiskAllows = UINT32_MAX;  // FAT's limit
 // open() has checked the right to write, so the rules need not ask who the user is.
 constexpr Identity kAnybody{};
 
-// As RedoLog::sync_made(). The log is gone once $TMPDIR has been opened.
+// See wire/local/redo_log.h. The log is gone once $TMPDIR has been opened.
 long sync_redo_log() {
   Path path = job().settings.hidden_folder;
   path.append("/../redo");
