@@ -8,6 +8,8 @@ Found by: a tester of the NFS gateway and of Linux 6.1
 **Cause.** After an `rmdir` the kernel marks as dead the folder that it last found under that name, until it forgets the inode. The ordinary mount sends a guess about that folder (`Walk::guess_about_victim`).
 A gateway's `remove_name` has a new `Walk`, and so no guess. That is from reading, by which a rename onto a folder does the same.
 
-**Fix.** None yet. Remember each thread's last look-up on the gateway, send the guess with `rmdir` and `rename`, and answer `EAGAIN` if it is wrong.
+**Fix.** The gateway keeps each thread's last look-up and gives it to the `Walk` of an `rmdir` or `rename`, which then sends the same guess. If that is wrong, the caller is told to try again.
+
+**Cost.** One guess in those batches.
 
 **Test.** `test_a_folder_that_a_colleague_moves_out_of_the_way_of_an_rmdir_keeps_its_names` in `tests/system/test_gateway_rivals.py`.

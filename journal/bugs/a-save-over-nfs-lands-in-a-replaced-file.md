@@ -8,8 +8,11 @@ The bytes go to the removed file, and the name keeps the colleague's. If nobody 
 
 **Cause.** By reading: a 4.1 client opens a name that it has cached by its handle, for up to 60 s. It looks again only after `ESTALE`, which `current` in `gateway/operations.cc` does not give while anybody has the removed file open.
 
-**Fix.** None yet. Answer `ESTALE` to an OPEN of a file with no links. The NFS server sends none if it has the file open in that mode already, so a second writer would remain, unless it is the GETATTR that refuses.
+**Fix.** Opening a removed file for writing, truncating it and writing to it give `ESTALE`. After the first two the client looks the name up again, and the save is right. The third is for an open of which the daemon
+never hears, since the NFS server has the file open in that mode already. That writer gets an error. A GETATTR still succeeds, so that readers go on.
 
-**Test.** `test_a_save_lands_in_the_file_by_which_a_colleague_has_replaced_the_old_one` in `tests/nfs/outages_and_rivals.py`.
+**Cost.** One who had the file open before it was removed cannot be told from a newcomer, and can no longer write to it either.
+
+**Test.** `test_a_save_lands_in_the_file_by_which_a_colleague_has_replaced_the_old_one` in `tests/nfs/outages_and_rivals.py`, and `test_nothing_is_saved_to_a_file_that_a_colleague_has_replaced`.
 
 **Wrong guesses.** `fstat` of such a file can give `ESTALE` over NFS. I suspected the daemon, but on the gateway's own mount it succeeds.

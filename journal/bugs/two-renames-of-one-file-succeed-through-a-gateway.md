@@ -8,6 +8,9 @@ Found by: a tester of the NFS gateway and of Linux 6.1
 **Cause.** The gateway's kernel looks up `task`, the colleague's rename is saved, and the kernel looks up `taken`. It finds one inode under both names, so `vfs_rename` returns 0 with no request.
 The ordinary mount guards against that in `Walk::notice_move` and `met_source_again`, but a gateway gives each request a new `Walk` (`Request::walk`). That is from reading; the window's measured width fits it.
 
-**Fix.** None yet. Remember each thread's last look-up on the gateway. If the next finds the same inode under another name, and the first name has gone, answer `EAGAIN`, so that the NFS client sends the rename again.
+**Fix.** The gateway keeps each thread's last look-up. If the next finds the same inode under another name, and the first name has gone, it has the caller try again: by `EAGAIN` for the NFS server, and `ESTALE` for a
+local call. The kernel repeats a failed look-up of a cached name at once, so the refusal stands until the thread has asked something else. The ordinary mount's stand-in would not do, since here a node's number is in NFS handles.
+
+**Cost.** A round trip when a thread looks up two names of one file in a row.
 
 **Test.** `test_of_two_renames_of_one_file_only_one_succeeds` in `tests/system/test_gateway_rivals.py`.

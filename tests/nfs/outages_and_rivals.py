@@ -72,7 +72,6 @@ def test_a_waiter_for_a_lock_goes_before_later_ones(lab, by_nfs):
 
 
 @pytest.mark.lab(seconds=900)
-@pytest.mark.known_bug("kernel6", controls=("same descriptor",))
 @pytest.mark.parametrize("output", ["of=counter", ">&9"], ids=["opened again", "same descriptor"])
 def test_the_holder_of_a_flock_whose_machine_was_cut_off_overwrites_nobody(lab, other_machine, output):
     with mounted(lab) as (_, place):
@@ -89,7 +88,6 @@ def test_the_holder_of_a_flock_whose_machine_was_cut_off_overwrites_nobody(lab, 
 
 
 @pytest.mark.lab(seconds=600)
-@pytest.mark.known_bug("kernel7", controls=("closed",))
 @pytest.mark.parametrize("held", ["file", "other"], ids=["open", "closed"])
 def test_a_save_lands_in_the_file_by_which_a_colleague_has_replaced_the_old_one(lab, held):
     with mounted(lab) as (_, place):

@@ -40,7 +40,6 @@ def rename(source, target):
         return "ENOENT"
 
 
-@pytest.mark.known_bug("kernel1", controls=("another name",))
 @pytest.mark.parametrize("target", ["taken", "mine"], ids=["same name", "another name"])
 def test_of_two_renames_of_one_file_only_one_succeeds(centre, gateway, target):
     outcomes = race(centre, gateway, "touch task", """
@@ -49,7 +48,6 @@ def test_of_two_renames_of_one_file_only_one_succeeds(centre, gateway, target):
     assert outcomes <= {("moved", "ENOENT"), ("ENOENT", "moved")}
 
 
-@pytest.mark.known_bug("kernel2", controls=("moved",))
 @pytest.mark.parametrize("is_replaced", [True, False], ids=["replaced", "moved"])
 def test_a_folder_that_a_colleague_moves_out_of_the_way_of_an_rmdir_keeps_its_names(centre, gateway, is_replaced):
     def set_aside(folder):
@@ -109,3 +107,18 @@ def test_a_file_moves_between_folders_while_a_move_waits_for_another_group(lab, 
     finally:
         lab.server(2, "start")
         far.finish(status=None), near.finish()
+
+
+def test_nothing_is_saved_to_a_file_that_a_colleague_has_replaced(centre, gateway):
+    """The NFS server opens by handle, or shares the open file that it has. ESTALE sends its client back to the name."""
+    centre.plain("umask 0; echo old >file; echo new >new")
+    server = start_serving(gateway, """
+        handle, shared = handle_of("file"), os.open("file", os.O_RDWR)
+        print("open"), input()
+        print(outcome(lambda: os.open(path_of(handle, BOB), os.O_WRONLY)))
+        print(outcome(lambda: os.ftruncate(shared, 0)), outcome(lambda: os.write(shared, b"mine")))
+        print(os.pread(shared, 9, 0).decode())""")
+    assert server.read_line() == "open\n", server.errors
+    centre.plain("mv new file")
+    server.tell()
+    assert server.finish().output.split() == ["ESTALE"] * 3 + ["old"]

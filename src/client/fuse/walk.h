@@ -72,6 +72,12 @@ class Walk {
   Status list(Ino folder);
   // Confirms the open guesses.
   Status settle();
+  // For change(): the kernel's latest look-up, if another Walk has answered that.
+  void recall(const Place& place, const Inode& found) {
+    folder_ = place.folder;
+    name_ = place.name;
+    last_found_ = found;
+  }
   // Saves the mutations if the open guesses hold. Gives them their time.
   Status change(std::vector<Mutation> mutations, const DeliverChange& deliver);
   // Whether the kernel may have begun the path again already, and would pass ESTALE to the caller.

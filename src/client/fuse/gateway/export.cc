@@ -49,8 +49,10 @@ ssize_t read_request(int device, void* buffer, size_t size, void* roots) {
   auto& header = *static_cast<fuse_in_header*>(buffer);
   if (header.nodeid >> 62) header.nodeid = 0;  // from a damaged handle: no Ino has those bits
   // Their thread does not wait for these, so they may be read in the middle of its next handle.
-  if (header.opcode != FUSE_RELEASE && header.opcode != FUSE_RELEASEDIR)
+  if (header.opcode != FUSE_RELEASE && header.opcode != FUSE_RELEASEDIR) {
     state.decoder.note_request(static_cast<pid_t>(header.pid), Ino{header.nodeid});
+    state.look_ups.note_request(header);
+  }
   return length;
 }
 

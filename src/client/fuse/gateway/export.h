@@ -7,6 +7,7 @@
 #pragma once
 
 #include "client/fuse/gateway/handle_decoder.h"
+#include "client/fuse/gateway/last_look_ups.h"
 #include "client/fuse/gateway/open_files.h"
 #include "client/fuse/request.h"
 #include "client/fuse/workers.h"
@@ -26,6 +27,7 @@ struct ExportState : MountState {
 
   ExportedNodes nodes;
   HandleDecoder decoder;
+  LastLookUps look_ups;
   OpenFiles files;
   std::atomic<bool> is_stopping = false;
 };

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cinttypes>
-#include <sstream>
 
 #include "base/durable.h"
 #include "base/fd.h"
@@ -16,24 +15,7 @@ namespace {
 // Linux's lease of 90 s, and the time in which its NFS server starts.
 constexpr std::chrono::seconds kTimeToNoticeRestart(120);
 
-void add_names_in(const std::string& text, std::set<std::string>& names) {
-  std::istringstream lines(text);
-  for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with("name: ")) names.insert(line);
-  }
-}
-
-// The NFS 4 clients of this machine. One may leave while they are being read.
-std::set<std::string> known_machines() {
-  const std::string folder = "/proc/fs/nfsd/clients/";
-  std::set<std::string> names;
-  if (const auto clients = list_folder(folder)) {
-    for (const std::string& client : *clients) {
-      if (const auto info = read_file(concat(folder, client, "/info"))) add_names_in(*info, names);
-    }
-  }
-  return names;
-}
+constexpr std::string_view kExpired = "expired\n";
 
 }  // namespace
 
@@ -50,7 +32,8 @@ Status LockNotes::begin(std::string folder) {
       continue;
     const Result<std::string> note = read_file(lost.path);
     AHEAD_TRY(note);
-    add_names_in(*note, lost.machines);
+    lost.machines = parse_machines(*note);
+    if (!note->starts_with(kExpired)) lost.fenced_since = Clock::now();
     lost_.emplace(Ino{ino}, std::move(lost));
     last_serial_ = std::max(last_serial_, serial);
   }
@@ -62,14 +45,15 @@ void LockNotes::keep_all() {
   keeps_all_ = true;
 }
 
+std::string LockNotes::new_path(Ino file, uint32_t uid) {
+  const std::lock_guard lock(mutex_);
+  return concat(folder_, "/", uint64_t(file), "-", uid, "-", ++last_serial_);
+}
+
 // It is synced, since a holder on another machine outlasts a power cut here.
 Result<std::shared_ptr<void>> LockNotes::add(Ino file, uint32_t uid) {
-  std::unique_lock lock(mutex_);
-  const std::string path = concat(folder_, "/", uint64_t(file), "-", uid, "-", ++last_serial_);
-  lock.unlock();
-  std::string note;
-  for (const std::string& machine : known_machines()) note += machine + "\n";
-  if (const Status written = replace_file(path, note); !written) {
+  const std::string path = new_path(file, uid);
+  if (const Status written = replace_file(path, format_machines(known_machines())); !written) {
     log_warning("cannot take a lock: ", written.error().message);
     return Error{ENOLCK};
   }
@@ -79,22 +63,58 @@ Result<std::shared_ptr<void>> LockNotes::add(Ino file, uint32_t uid) {
   });
 }
 
+void LockNotes::note_expiry(Ino file, uint32_t uid) {
+  for (const auto& machine : silent_machines()) {
+    Lost lost{.uid = uid, .path = new_path(file, uid), .machines = {machine}};
+    const Status written =
+        replace_file(lost.path, concat(kExpired, format_machines(lost.machines)));
+    if (!written) log_warning("a restart would forget a lost lock: ", written.error().message);
+    const std::lock_guard lock(mutex_);
+    lost_.emplace(file, std::move(lost));
+  }
+}
+
+bool LockNotes::Lost::fences(std::optional<Machines>& known) {
+  if (fenced_since) return true;
+  if (!known) known = known_machines();
+  for (const auto& [name, id] : machines) {
+    if (known->contains(name) && known->at(name) != id) fenced_since = Clock::now();
+  }
+  return fenced_since.has_value();
+}
+
+void LockNotes::look_for_returns() {
+  const std::lock_guard lock(mutex_);
+  if (Clock::now() < next_look_) return;
+  next_look_ = Clock::now() + std::chrono::seconds(1);
+  std::optional<Machines> known;
+  for (auto& [file, lost] : lost_) lost.fences(known);
+}
+
 bool LockNotes::is_fenced(Ino file, uint32_t uid) {
   const std::lock_guard lock(mutex_);
   const auto [first, last] = lost_.equal_range(file);
-  return std::any_of(first, last, [&](const auto& lost) { return lost.second.uid == uid; });
+  std::optional<Machines> known;
+  return std::any_of(
+      first, last, [&](auto& lost) { return lost.second.uid == uid && lost.second.fences(known); });
 }
 
-void LockNotes::note_first_open(Ino file) { lift(file, false); }
+void LockNotes::note_first_open(Ino file) {
+  look_for_returns();
+  lift(file, false);
+}
 
 void LockNotes::note_last_close(Ino file) { lift(file, true); }
 
 void LockNotes::lift(Ino file, bool has_been_closed) {
   const std::lock_guard lock(mutex_);
   for (auto [at, last] = lost_.equal_range(file); at != last;) {
-    const bool is_over =
-        Clock::now() > started_ + kTimeToNoticeRestart ||
-        (has_been_closed && std::ranges::includes(known_machines(), at->second.machines));
+    const Lost& lost = at->second;
+    const auto name = &Machines::value_type::first;
+    const bool is_over = lost.fenced_since &&
+                         (Clock::now() > *lost.fenced_since + kTimeToNoticeRestart ||
+                          (has_been_closed &&
+                           std::ranges::includes(known_machines(), lost.machines, {}, name, name)));
     if (is_over) ::unlink(at->second.path.c_str());
     at = is_over ? lost_.erase(at) : std::next(at);
   }

@@ -108,11 +108,13 @@ void OpenFiles::remove_owner(const Mutation& lock) {
   if (is_open(lock.ino)) files_.at(lock.ino).owners.erase(lock.owner);
 }
 
-Status OpenFiles::lock(Share* asker, const Mutation& lock) {
+Status OpenFiles::lock(Share* asker, pid_t thread, const Mutation& lock) {
   const bool takes = lock.mode != F_UNLCK;
   AHEAD_CHECK(asker || !takes);
   if (takes && is_fenced(*asker, lock.ino)) return Error{EIO};
   if (const std::shared_ptr<UsersLocks> locks = locks_of_owner(lock)) {
+    // No client has asked for this: see the end of packaging/ahead-gateway.
+    if (!takes && !is_nfs_thread(thread)) notes_.note_expiry(lock.ino, locks->user().user().uid);
     Status changed = locks->change(lock);
     if (takes || locks->has_any_of(lock.owner)) return changed;
     remove_owner(lock);

@@ -50,7 +50,7 @@ class OpenFiles {
   // Null if the user has none.
   std::shared_ptr<UsersLocks> locks_of(Share& user, Ino file);
   // `lock` is a Verb::lock. An unlock needs no `asker`.
-  Status lock(Share* asker, const Mutation& lock);
+  Status lock(Share* asker, pid_t thread, const Mutation& lock);
   Result<std::optional<HeldLock>> test_lock(Share& asker, const Mutation& lock);
 
  private:

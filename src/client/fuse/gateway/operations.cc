@@ -70,11 +70,34 @@ Status reply_entry(Request& request, const Result<Inode>& inode) {
   return {};
 }
 
+// On which an NFS client sends its request again, or the kernel begins a local call again.
+Error try_again(const Request& request) {
+  return {is_nfs_thread(request.thread) ? EAGAIN : ESTALE};
+}
+
+// If a rename's two names lead to one file, the kernel reports success and asks nothing. That is
+// wrong if a colleague has just made the same move. After an error about a name that it had cached,
+// the kernel asks once more at once.
+Result<Inode> look_up_unless_just_moved(Request& request, const Place& place) {
+  LastLookUps& look_ups = ExportState::of(request).look_ups;
+  const LastLookUps::LookUp last = look_ups.take(request.thread);
+  if (last.was_refused && last.place == place) return try_again(request);
+  Result<Inode> found = request.walk().look_up(place.folder, place.name);
+  if (!found || found->ino == Ino::none) return found;
+  bool has_moved = false;
+  if (found->ino == last.found.ino && place != last.place) {
+    const Result<Inode> still = request.mount.share.fresh_name(last.place.folder, last.place.name);
+    has_moved = !still || still->ino != found->ino;
+  }
+  look_ups.keep(request.thread, {place, *found, has_moved});
+  return has_moved ? try_again(request) : found;
+}
+
 Status look_up(Request& request, fuse_ino_t folder, const char* name) {
   if (strlen(name) > kMaxName) return Error{ENAMETOOLONG};
   // Our own clients would never see a file that was given this name.
   if (folder == FUSE_ROOT_ID && strcmp(name, kByInodeFolder) == 0) return Error{EPERM};
-  return reply_entry(request, request.walk().look_up(Ino{folder}, name));
+  return reply_entry(request, look_up_unless_just_moved(request, {Ino{folder}, name}));
 }
 
 Status make(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
@@ -99,11 +122,18 @@ Status make_symlink(Request& request, const char* target, fuse_ino_t folder, con
   return make(request, folder, name, S_IFLNK | 0777, target);
 }
 
+// The kernel marks as dead the folder that it last found under a name that it removes or replaces.
 Status change_names(Request& request, const Mutation& change) {
+  const LastLookUps::LookUp last = ExportState::of(request).look_ups.take(request.thread);
+  request.walk().recall(last.place, last.found);
   Status made = request.change({change});
   for (const Ino folder : std::set{change.folder, change.to_folder}) {
     if (folder != Ino::none)
       ExportState::of(request).nodes.note_change(folder, request.thread, bool(made));
+  }
+  if (!made && made.error().code == ESTALE && last.found.is_folder()) {
+    const Result<Inode> now = request.mount.share.fresh_name(last.place.folder, last.place.name);
+    if (now && now->ino != last.found.ino) return try_again(request);
   }
   return made;
 }
@@ -131,8 +161,13 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
 }
 
 // NFS does not say whose lock a write relies on, so all of its user's on that file guard it.
+//
+// Nor do we hear of an open if the NFS server has the file open already. So whoever writes to a
+// removed file may have only just opened it, and mean its successor: see open_file().
 Status save(Request& request, Mutation change) {
   Share& share = request.mount.share;
+  if (Inode file; share.cache().find_inode(change.ino, file) && file.links == 0)
+    return Error{ESTALE};
   const auto locks = ExportState::of(request).files.locks_of(share, change.ino);
   if (ExportState::of(request).is_stopping) return Error{EIO};  // and has let go of the locks
   if (ExportState::of(request).files.is_fenced(share, change.ino)) return Error{EIO};
@@ -158,7 +193,10 @@ Status resize(Request& request, fuse_ino_t node, off_t size) {
 // The NFS server's writes come a page at a time if they pass by the page cache. So they go through
 // it where nothing can be read back.
 Status open_file(Request& request, fuse_ino_t node, fuse_file_info* file) {
-  AHEAD_TRY(current(request, node));
+  const Result<Inode> inode = current(request, node);
+  AHEAD_TRY(inode);
+  // An NFS 4.1 client opens a cached name by its handle, and looks it up again only after ESTALE.
+  if (inode->links == 0 && (file->flags & O_ACCMODE) != O_RDONLY) return Error{ESTALE};
   file->direct_io = (file->flags & O_ACCMODE) != O_WRONLY;
   OpenFiles& files = ExportState::of(request).files;
   files.open(request.mount.share, Ino{node});
@@ -201,12 +239,13 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
 
 Status take_lock(Request& request, fuse_ino_t, Mutation lock) {
   AHEAD_TRY(request.set_interruptible(Interruptible::no));
-  return ExportState::of(request).files.lock(&request.mount.share, lock);
+  return ExportState::of(request).files.lock(&request.mount.share, request.thread, lock);
 }
 
 // In anybody's name: the NFS server also does this for a client that has gone.
 void unlock(fuse_req_t request, const Mutation& lock) {
-  const Status done = ExportState::of(request).files.lock(nullptr, lock);
+  const Status done =
+      ExportState::of(request).files.lock(nullptr, fuse_req_ctx(request)->pid, lock);
   fuse_reply_err(request, done ? 0 : done.error().code);
 }
 
