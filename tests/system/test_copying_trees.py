@@ -134,17 +134,9 @@ def test_one_hard_link_between_two_volumes_does_not_stop_an_import(lab, trigger)
     assert local("cat board/lib chip/lib chip/rtl/alu.v", copy).output == "lib\nlib\nalu\n"
 
 
-@pytest.mark.known_bug("tools7", controls=["control"])
 @pytest.mark.parametrize("save", ["echo $n >new; mv new f$((n % 50))", "echo $n >>f$((n % 50))"], ids=["trigger", "control"])
 def test_a_colleagues_tree_can_be_cloned_while_they_save_files(lab, save):
-    """snapshots.md: a clone "needs only the right to read", and "each file is copied whole, as it is at some moment of the
-    second or so that the clone takes, and those that changed meanwhile are named".
-
-    If the colleague saves any file as editors and compilers do, by renaming a new one over it, or removes one, the clone fails
-    with "Stale file handle; nothing was made". The owner can clone the same tree.
-
-    A removed file is for its owner, and for clients that present a handle. Cloner::make_one (src/tools/transfer/clone.cc) names
-    each original by the number that it listed, and no handle goes with it, so Transaction::check_original answers ESTALE."""
+    """snapshots.md: a clone needs only the right to read, also for a file that is replaced after it has been listed."""
     owner, colleague = lab.client("owner", user="1002:1002"), lab.client("colleague", rtt="80ms", user="1001:1001")
     lab.client("root").plain("chmod 1777 .")
     owner.plain("mkdir golden; touch golden/f{0..49}")

@@ -542,9 +542,13 @@ void JobServer::handle(const JobPtr& tool, AskServers ask) {
     return writes.front().next.push_back(
         [this, tool, ask, charged = charge(tool, kMiB)] { handle(tool, ask); });
   }
-  engine_.router().ask(
-      std::move(ask.question), Lane::bulk,
-      [this, tool, charged = charge(tool, kMiB)](Reply reply) { send(*tool, std::move(reply)); });
+  if (std::holds_alternative<FetchTree>(ask.question))
+    tool->listed_handles = engine_.router().listed_handles();
+  engine_.router().ask(std::move(ask.question), Lane::bulk,
+                       [this, tool, charged = charge(tool, kMiB)](Reply reply) {
+                         if (tool->listed_handles) tool->listed_handles->add(reply.facts);
+                         send(*tool, std::move(reply));
+                       });
 }
 
 void JobServer::note_loss(const std::vector<Ancestor>& lineage, int error) {

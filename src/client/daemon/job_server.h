@@ -110,6 +110,7 @@ class JobServer {
     uint64_t sent_before = 0, received_before = 0;
     uint64_t undo_share = 0;
     uint64_t last_batch = 0;
+    std::shared_ptr<ListedHandles> listed_handles;  // once a tool has listed a tree
     uint64_t earlier_writes = 0;  // the last UnsavedWrites::serial when it connected
     std::deque<UnsentBatch> unsent;
     // The servers keep the file for it between the parts of a write, and the mount's writes wait.

@@ -140,11 +140,19 @@ void Router::ask_each(std::map<VolumeId, Request::Question> parts, Lane lane,
   for (auto& [volume, question] : parts) link(volume).ask(std::move(question), lane, take);
 }
 
+std::shared_ptr<ListedHandles> Router::listed_handles() {
+  std::shared_ptr<ListedHandles> handles = listed_handles_.lock();
+  if (!handles) listed_handles_ = handles = std::make_shared<ListedHandles>();
+  return handles;
+}
+
 // The cache has no handles for a volume's root until it has that inode, and may need them to get
 // it.
 std::vector<SignedHandle> Router::handles_for(Ino ino) const {
   if (!options_.handles_for) return {};
   std::vector<SignedHandle> handles = options_.handles_for(ino);
+  if (const auto listed = listed_handles_.lock(); listed && handles.empty() && !is_volume_root(ino))
+    return listed->around(ino);
   const auto junction = junctions_.find(ino);
   if (!handles.empty() || junction == junctions_.end()) return handles;
   handles = options_.handles_for(junction->second.folder);

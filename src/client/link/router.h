@@ -6,6 +6,7 @@
 
 #include "client/link/batch_router.h"
 #include "client/link/link.h"
+#include "client/link/listed_handles.h"
 
 namespace ahead::client {
 
@@ -50,6 +51,9 @@ class Router {
   size_t open_requests() const;
   bool has_met_older_than(FormatVersion version) const;
 
+  // They are presented where the cache has none, for as long as any caller keeps the result.
+  std::shared_ptr<ListedHandles> listed_handles();
+
  private:
   static constexpr size_t kMostIdleLinks = 8;
 
@@ -81,7 +85,8 @@ class Router {
   Link::Options options_;
   std::map<VolumeId, Link> links_;
   std::optional<Error> stopped_;
-  std::map<Ino, Junction> junctions_;              // by the volume's root
+  std::map<Ino, Junction> junctions_;  // by the volume's root
+  std::weak_ptr<ListedHandles> listed_handles_;
   std::map<uint64_t, uint64_t> lease_signatures_;  // by the lease's first number
   struct Impasse {
     Clock::time_point since;
