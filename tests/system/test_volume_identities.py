@@ -79,20 +79,10 @@ def undone_on(lab, server, goes_back=True):
     eventually(lambda: all(volume["state"] == "served" for volume in lab.volumes().values()))
 
 
-@pytest.mark.known_bug("tools14", controls=["control"])
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("is_deleted_meanwhile", [True, False], ids=["trigger", "control"])
 def test_the_successor_of_a_deleted_volume_gets_its_name_back_after_group_1_has_gone_back(lab, is_deleted_meanwhile):
-    """recovery.md: "For a volume that was made in the lost time, run `ahead volume create` again. It gives the volume its name
-    back, with its files."
-
-    /chip is deleted and made again on group 2, and users fill it. Group 1 then starts on an older disk. The name leads to the
-    deleted volume again, which is sealed and empty, while `volume list` says that /chip is served. `volume create` and `rmdir`
-    give EBUSY, `volume rename` says to run `volume create`, and `volume delete` means the successor, and suggests --destroy. No
-    command takes the dead name away, so the users never reach their files.
-
-    attach (src/tools/admin/volume_commands.cc) removes whatever is at the path as a plain folder, without kOfVolume, and
-    delete_volume (volume_names.cc) goes by the table, in which that deletion is finished."""
+    """recovery.md: `ahead volume create` gives a volume that was made in the lost time its name back, with its files."""
     lab.volume("create", "chip", group=2)
     if not is_deleted_meanwhile:
         lab.volume("delete", "chip")
@@ -107,20 +97,10 @@ def test_the_successor_of_a_deleted_volume_gets_its_name_back_after_group_1_has_
     assert lab.client("bob").plain("cat chip/f").output == "design\n"
 
 
-@pytest.mark.known_bug("tools15", controls=["control"])
 @pytest.mark.lab(servers=2, groups=2, leases=False)
 @TRIGGER_AND_CONTROL
 def test_a_volume_that_has_gone_back_does_not_confirm_its_former_name(lab, trigger):
-    """P232: a volume is renamed at one moment for every client and job. The brief: no result that the servers would not have
-    produced.
-
-    /chip is renamed to /cpu, and a plain folder takes the old name. The volume's single server then starts on an older disk. A
-    job on a client that was away meanwhile writes `chip/f`. That is confirmed, and overwrites `cpu/f`; the folder `chip` stays
-    empty.
-
-    The volume confirms guesses about its name from a copy (Territory::is_right_about_the_way), which has gone back with it.
-    After such a start the servers compare the ghosts' modes with the folders above (src/server/volumes/wall_keeper.cc), but not
-    their names."""
+    """P232. A job that was away during the renaming writes to the plain folder that has taken the old name."""
     lab.volume("create", "chip", group=2)
     ann, bob = lab.client("ann"), lab.client("bob")
     ann.plain("echo design >chip/f")
@@ -140,19 +120,10 @@ def test_a_volume_that_has_gone_back_does_not_confirm_its_former_name(lab, trigg
     assert lab.client("carol").plain("cat cpu/f; ls chip").output == "design\nf\n"
 
 
-@pytest.mark.known_bug("tools16", controls=["control"])
 @pytest.mark.lab(servers=2, groups=2)
 @TRIGGER_AND_CONTROL
 def test_a_deleted_volume_that_an_older_disk_brings_back_is_in_the_backups(lab, trigger):
-    """backups.md: "One file holds every volume". volumes.md: a volume counts for `backup` and `fsck` "from the moment at which
-    it has its name". recovery.md allows for a single server that is rolled back.
-
-    /chip is deleted by mistake, and the operator puts group 1's older disk back. /chip is there again with its files, and users
-    work in it. But group 2's newer table still calls it deleted. So every backup leaves it out and exits with 0,
-    `verify-backup` calls that whole, and `volume list` and `fsck` omit it.
-
-    note_named_volumes (src/tools/admin/volumes.cc) passes over a deleted volume though it has a name, and add_last_piece
-    (backup_commands.cc) excuses the missing name by `deleted_from`."""
+    """A volume that users can work in is in every backup that succeeds."""
     lab.volume("create", "tools", group=2), lab.volume("create", "chip", group=1)
     ann = lab.client("ann")
     ann.plain("echo design >chip/f")
@@ -165,3 +136,50 @@ def test_a_deleted_volume_that_an_older_disk_brings_back_is_in_the_backups(lab, 
     if is_in_use and ahead(f"backup {lab.folder} nightly", lab.scratch, status=None).status == 0:
         ahead("verify-backup nightly", lab.scratch)
         ahead(f"restore {lab.folder} nightly --path chip/g --to g", lab.scratch)
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_every_command_knows_nested_volumes_whose_deletion_was_undone(lab):
+    ann = lab.client("ann")
+    ann.plain("mkdir teams")
+    lab.volume("create", "tools", group=2), lab.volume("create", "teams/chip", group=1)
+    lab.volume("create", "teams/chip/core", group=1)
+    ann.plain("echo design >teams/chip/core/f")
+    ann.daemon("stop")
+    with undone_on(lab, 1):
+        lab.volume("delete", "teams/chip/core --destroy"), lab.volume("delete", "teams/chip")
+    assert lab.client("bob").plain("cat teams/chip/core/f").output == "design\n"
+    eventually(lambda: "/teams/chip/core " in ahead(f"volume list {lab.folder}").output)
+    assert "/teams/chip/core" in ahead(f"fsck {lab.folder}").output
+    ahead(f"backup {lab.folder} nightly", lab.scratch)
+    ahead(f"restore {lab.folder} nightly --path teams/chip/core/f --to f", lab.scratch)
+    assert "lies in it" in ahead(f"volume delete {lab.folder} teams/chip --destroy", status=1).errors
+    lab.volume("rename", "teams/chip teams/cpu"), lab.volume("move", "teams/cpu/core", group=2)
+    assert fresh_client(lab).plain("cat f teams/cpu/core/f").output == "design\n" * 2
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("command, words, aside", [("delete", "chip --destroy", "chip.found-1"), ("rename", "chip cpu", "cpu")])
+def test_a_volume_that_is_back_at_the_path_of_its_successor_makes_way_and_keeps_its_files(lab, command, words, aside):
+    lab.volume("create", "chip", group=1)
+    ann = lab.client("ann")
+    ann.plain("echo old >chip/f")
+    with undone_on(lab, 1):
+        lab.volume(command, words), lab.volume("create", "chip", group=2)
+        ann.plain("echo new >chip/f")
+        ann.daemon("stop")
+    assert fresh_client(lab).plain("cat chip/f").output == "old\n"
+    assert "nothing was deleted" in ahead(f"volume delete {lab.folder} chip --destroy", status=1).errors
+    lab.volume("create", "chip")
+    assert fresh_client(lab).plain(f"cat {aside}/f chip/f").output == "old\nnew\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_the_name_of_a_deleted_volume_can_be_deleted_again(lab):
+    lab.client("ann").plain("mkdir teams")
+    lab.volume("create", "teams/chip", group=2), lab.volume("create", "tools", group=1)
+    with undone_on(lab, 1):
+        lab.volume("delete", "teams/chip")
+    assert fresh_client(lab).plain("ls tools; ls teams").output == "chip\n"
+    lab.volume("delete", "teams/chip")
+    fresh_client(lab).plain("mv teams old; rmdir old")

@@ -35,6 +35,7 @@ class DirectLink {
     steps_.add(mutation);
     cost_.add_for(file, mutation);
   }
+  void require(const Guess& guess) { steps_.add(guess); }
   bool batch_is_full() const { return steps_.size() >= kBatchTargetBytes || cost_.is_full(); }
   Status send_batch();
   // Waits until they are all saved.

@@ -112,6 +112,11 @@ std::string Inquiry::prove_ghosts(const VolumeTable& table, WallKeeper& keeper) 
   };
   for (const VolumeEntry& volume : table.volumes) {
     if (!doubts_ghosts_of(volume.id)) continue;
+    if (volume.group == premises_.config.group &&
+        !keeper.erase_outdated_names(table, volume, find_resident_)) {
+      awaited = concat("it keeps users out of /", volume.path, " until it agrees with the table");
+      continue;
+    }
     const auto differs = [&](Ino folder) {
       return can_answer(volume_of(folder)) && !keeper.is_ghost_true(volume, folder, find_resident_);
     };

@@ -1,5 +1,6 @@
 #include "server/volumes/wall_keeper.h"
 
+#include <filesystem>
 #include <set>
 
 #include "base/log.h"
@@ -20,6 +21,28 @@ auto what_a_ghost_shows(const Ancestor& ancestor) {
   const Inode& folder = ancestor.inode;
   return std::tuple(folder.ino, folder.parent, folder.mode, folder.uid, folder.gid,
                     folder.access_version, ancestor.named_at, ancestor.lists);
+}
+
+// Each order bears the volume's own number, and so gives way to a renaming that has reached it
+// since.
+std::vector<NameGhost> erasures_for(const State& state, const VolumeTable& table,
+                                    const VolumeEntry& volume) {
+  std::vector<NameGhost> erasures;
+  const uint64_t number = state.get(share_key()).value_or(ShareRow{}).namings;
+  if (number >= volume.namings) return erasures;
+  std::filesystem::path path = volume.is_deleted() ? "" : volume.path;
+  for (auto row = state.get(inode_key(root_of(volume.id))); row && row->inode.ino != Ino::root;
+       row = state.get(inode_key(row->inode.parent)), path = path.parent_path()) {
+    const Inode& named = row->inode;
+    const VolumeEntry* const its = table.find(volume_of(named.ino));
+    const bool is_changing = is_volume_root(named.ino) && its && its->is_changing_name;
+    state.scan(name_key(named.parent, ""), {}, [&](std::string_view key, std::string_view) {
+      if (const std::string name(rest_of(key)); is_changing || name != path.filename().native())
+        erasures.push_back({number, named.parent, name, Ino::none});
+      return true;
+    });
+  }
+  return erasures;
 }
 
 }  // namespace
@@ -156,6 +179,28 @@ bool WallKeeper::is_ghost_true(const VolumeEntry& below, Ino folder,
   const auto servers =
       control_addresses(table->servers_of(above->id), name_of(above->id, above->generation));
   return caller().ask_until(servers, cluster::AskGhost{folder}, kAnswerWithin, is_same);
+}
+
+bool WallKeeper::erase_outdated_names(const VolumeTable& table, const VolumeEntry& below,
+                                      const FindResident& find_resident) {
+  if (below.namings == 0) return true;
+  const auto volume = find_resident(below.id);
+  if (!volume || !volume->has_whole_log()) return false;
+  const auto erasures =
+      volume->with_server([&](Server&, Store& store) -> Result<std::vector<NameGhost>> {
+        const auto state = store.snapshot();
+        std::vector<NameGhost> found = erasures_for(*state, table, below);
+        if (!state->sound()) return Error{EIO};
+        return found;
+      });
+  if (!erasures) return false;
+  const auto servers =
+      control_addresses(table.servers_of(below.id), name_of(below.id, below.generation));
+  for (const NameGhost& erasure : *erasures) {
+    caller().ask_until(servers, cluster::ManageVolume{{erasure}}, kAnswerWithin,
+                       [](cluster::Nothing) { return true; });
+  }
+  return erasures->empty();
 }
 
 void WallKeeper::catch_up_with_revocations(const Resident& volume) {

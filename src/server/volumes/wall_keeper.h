@@ -31,6 +31,11 @@ class WallKeeper {
   // volume that is lost, which has nothing to keep anybody from.
   bool is_ghost_true(const VolumeEntry& below, Ino folder, const FindResident& find_resident);
 
+  // From below: has the volume erase its copies of names that were changed in a time that it has
+  // lost. Returns whether this server has none of those left.
+  bool erase_outdated_names(const VolumeTable& table, const VolumeEntry& below,
+                            const FindResident& find_resident);
+
   void catch_up_with_revocations(const Resident& volume);
 
  private:

@@ -191,7 +191,8 @@ Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, Backup
     if (volume.is_deleted() || volume.is_vacant()) head.last_retired = volume.id;
   }
   head.last_retired = std::max(head.last_retired, table->last_reserved);
-  auto volumes = all_volumes(arguments, **link);
+  auto volumes =
+      arguments.has("--volume") ? std::vector<VolumeEntry>() : all_volumes(arguments, **link);
   AHEAD_TRY(volumes);
   if (arguments.has("--volume")) {
     const auto chosen = volume_at(arguments, **link, arguments.text("--volume"));

@@ -19,6 +19,7 @@
 #include "tools/admin/commands.h"
 #include "tools/admin/roster.h"
 #include "tools/admin/survey.h"
+#include "tools/admin/undone_deletions.h"
 #include "tools/admin/volumes.h"
 #include "wire/trust/authority.h"
 
@@ -449,6 +450,10 @@ Status remove_group(const Arguments& arguments) {
   AHEAD_TRY(roster);
   AHEAD_TRY(roster->check_complete(*group));
   std::set<ServerId> ids = roster->numbers_of(*group);
+  if (!arguments.has("--lost")) {
+    AHEAD_TRY(save_undone_deletions(arguments, **link,
+                                    [&](const VolumeEntry& one) { return one.group == *group; }));
+  }
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
     if (*group > table.last_group) return Error{ENOENT, concat("there is no group ", *group)};
     const VolumeTable saved = table;

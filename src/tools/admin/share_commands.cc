@@ -31,10 +31,14 @@ Result<uint64_t> check_volume(const Arguments& arguments, const VolumeEntry& vol
 Status fsck(const Arguments& arguments) {
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
-  auto volumes = all_volumes(arguments, **link);
+  auto volumes =
+      arguments.has("PATH") ? std::vector<VolumeEntry>() : all_volumes(arguments, **link);
   AHEAD_TRY(volumes);
-  const bool is_only = volumes->size() == 1;
+  bool is_only = volumes->size() == 1;
   if (arguments.has("PATH")) {
+    const auto table = read_volume_table(arguments, **link);
+    AHEAD_TRY(table);
+    is_only = std::ranges::count_if(table->volumes, &VolumeEntry::is_attached) == 1;
     const auto chosen = volume_at(arguments, **link, arguments.text("PATH"));
     AHEAD_TRY(chosen);
     *volumes = {*chosen};

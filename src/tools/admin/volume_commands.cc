@@ -8,6 +8,7 @@
 #include "fs/snapshot.h"
 #include "tools/admin/commands.h"
 #include "tools/admin/restore.h"
+#include "tools/admin/undone_deletions.h"
 #include "tools/admin/volume_names.h"
 #include "tools/admin/volume_root.h"
 
@@ -305,6 +306,8 @@ Status create(const Arguments& arguments, ParentTime parent_time, const Numberin
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
   AHEAD_TRY(await_forgotten_groups(arguments, **link));
+  const auto settled = settle_path(arguments, **link, path);
+  AHEAD_TRY(settled);
   const auto unchanged =
       change_volume_table(arguments, **link, [](VolumeTable&) { return Status(); });
   AHEAD_TRY(unchanged);
@@ -314,7 +317,8 @@ Status create(const Arguments& arguments, ParentTime parent_time, const Numberin
     AHEAD_TRY(mended);
     const auto mended_below = mend_volumes_below(arguments, *present);
     AHEAD_TRY(mended_below);
-    return *mended || *mended_below ? Status() : Error{EEXIST, "/" + path + " is a volume already"};
+    if (*mended || *mended_below || *settled == Settled::back_in_table) return {};
+    return Error{EEXIST, "/" + path + " is a volume already"};
   }
   const auto site = look_at_site(**link, *names);
   AHEAD_TRY(site);
@@ -437,6 +441,10 @@ Status move(const Arguments& arguments) {
   if (!arguments.has("--group")) return Error{EINVAL, "say where to, with --group"};
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
+  const auto before = read_volume_table(arguments, **link);
+  AHEAD_TRY(before);
+  if (const std::string path = arguments.text("PATH"); !volume_at(*before, path))
+    AHEAD_TRY(save_undone_deletions(arguments, **link, deleted_at_or_below(path)));
   VolumeId id{};
   GroupId target = 0;
   bool is_there = false;
@@ -466,6 +474,10 @@ Status move(const Arguments& arguments) {
 Status drain(const Arguments& arguments) {
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
+  const auto drained = arguments.number("GROUP", kFirstGroup, UINT32_MAX);
+  AHEAD_TRY(drained);
+  AHEAD_TRY(save_undone_deletions(arguments, **link,
+                                  [&](const VolumeEntry& one) { return one.group == *drained; }));
   for (;;) {
     std::optional<VolumeEntry> leaving;
     AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
@@ -496,8 +508,10 @@ Status drain(const Arguments& arguments) {
 }
 
 Status list(const Arguments& arguments) {
-  const auto survey = VolumeSurvey::take(arguments, true);
+  auto survey = VolumeSurvey::take(arguments, true);
   AHEAD_TRY(survey);
+  if (const Status added = list_undone_deletions(arguments, *survey); !added)
+    std::cerr << "The list may lack a volume: " << added.error().message << "\n";
   arguments.has("--json") ? survey->print_json() : survey->print();
   return {};
 }

@@ -5,8 +5,10 @@
 #include <thread>
 
 #include "base/log.h"
+#include "fs/sealed_volume.h"
 #include "fs/snapshot.h"
 #include "tools/admin/look_up.h"
+#include "tools/admin/undone_deletions.h"
 #include "tools/admin/volume_emptying.h"
 
 namespace ahead::tools {
@@ -229,7 +231,97 @@ Status clear_away(const Arguments& arguments, VolumeId id) {
   return {};
 }
 
+// `named` is the deleted volume's entry_by_name().
+Status remove_name_again(const Arguments& arguments, const VolumeTable& table,
+                         const VolumeEntry& named) {
+  if (table.find_group(named.group)) {
+    const auto own = reach_as_administrator(arguments, named.id);
+    AHEAD_TRY(own);
+    if (!is_sealed((*own)->welcome().root)) AHEAD_TRY(close_empty_volume(arguments, named));
+  }
+  AHEAD_TRY(unpin(arguments, table, named.above));
+  const Ino folder = named.above.front();
+  const std::string name = named.path.substr(named.path.rfind('/') + 1);
+  const auto link = reach_as_administrator(arguments, volume_of(folder));
+  AHEAD_TRY(link);
+  // The guess does what the number of a Naming would: it stops a command that has been overtaken.
+  (*link)->require({Aspect::name, folder, name, uint64_t(root_of(named.id))});
+  (*link)->add({.verb = Verb::remove,
+                .flags = Mutation::kOfVolume,
+                .time = wall_time().count(),
+                .folder = folder,
+                .name = name,
+                .offset = UINT64_MAX});
+  return (*link)->save();
+}
+
+Status give_name(const Arguments& arguments, DirectLink& root, const VolumeEntry& volume,
+                 const std::string& path) {
+  const std::string name = path.substr(path.rfind('/') + 1);
+  const auto check = [&](const VolumeTable& table) -> Status {
+    const auto beside = names_in(root, volume.above.front());
+    AHEAD_TRY(beside);
+    if (std::ranges::count(*beside, root_of(volume.id), &Name::ino) == 0)
+      return Naming::nameless(volume);
+    const auto occupant = std::ranges::find(*beside, name, &Name::name);
+    const auto namesake = std::ranges::find(table.volumes, path, &VolumeEntry::path);
+    const bool is_taken = (occupant != beside->end() && occupant->ino != root_of(volume.id)) ||
+                          (namesake != table.volumes.end() && namesake->id != volume.id);
+    return is_taken ? Error{EEXIST, "/" + path + " exists"} : Status();
+  };
+  Naming naming(arguments, root, volume);
+  AHEAD_TRY(naming.begin(check));
+  AHEAD_TRY(unfinished(naming.set_name(name)));
+  AHEAD_TRY(unfinished(loosen_seal(arguments, volume)));
+  AHEAD_TRY(unfinished(
+      naming.end([&](VolumeEntry& entry) { entry.path.replace(0, volume.path.size(), path); })));
+  std::cout << "Volume " << uint32_t(volume.id) << " is now /" << path << ".\n";
+  return {};
+}
+
 }  // namespace
+
+Result<Settled> settle_path(const Arguments& arguments, DirectLink& root, const std::string& path) {
+  const auto names = names_on(path);
+  AHEAD_TRY(names);
+  // The table comes first, since a deletion or renaming changes that last.
+  auto table = read_volume_table(arguments, root);
+  AHEAD_TRY(table);
+  const auto occupant = volume_named(root, *names);
+  AHEAD_TRY(occupant);
+  if (!*occupant || !table->find(**occupant)) return Settled::nothing_to_do;
+  const VolumeId id = **occupant;
+  const bool was_deleted = table->find(id)->is_deleted();
+  if (was_deleted) {
+    AHEAD_TRY(save_undone_deletions(arguments, root, [&](const VolumeEntry& one) {
+      const VolumeEntry* outer = &one;
+      while (outer->id != id && outer->is_deleted())
+        outer = table->find(volume_of(outer->deleted_from));
+      return outer->id == id;
+    }));
+    AHEAD_TRY(assign(*table, read_volume_table(arguments, root)));
+  }
+  const VolumeEntry& volume = *table->find(id);
+  if (volume.is_deleted()) {
+    const auto named = entry_by_name(root, *table, volume);
+    AHEAD_TRY(named);
+    AHEAD_TRY(remove_name_again(arguments, *table, *named));
+    std::cout << "/" << named->path << " no longer leads to volume " << uint32_t(id)
+              << ", which is deleted.\n";
+    return Settled::name_removed;
+  }
+  const bool has_other_name =
+      !names->empty() && !("/" + volume.path).ends_with("/" + names->back());
+  if (has_other_name && volume.is_attached && !volume.is_changing_name && !volume.is_disputed) {
+    AHEAD_TRY(give_name(arguments, root, volume, volume.path));
+    return Settled::renamed;
+  }
+  if (!was_deleted) return Settled::nothing_to_do;
+  await_copies(arguments, *table);
+  std::cout << "/" << volume.path << " is volume " << uint32_t(id)
+            << " again: an older disk has undone its deletion.\n";
+  return Settled::back_in_table;
+}
 
 Result<std::string> name_of_volume(DirectLink& link, Ino folder, VolumeId volume) {
   const auto names = names_in(link, folder);
@@ -255,6 +347,7 @@ Status rename_volume(const Arguments& arguments) {
   AHEAD_TRY(turn);
   const auto root = reach_as_administrator(arguments);
   AHEAD_TRY(root);
+  AHEAD_TRY(save_undone_deletions(arguments, **root, deleted_at_or_below(arguments.text("PATH"))));
   const auto volume = volume_at(arguments, **root, arguments.text("PATH"));
   AHEAD_TRY(volume);
   if (volume->id == VolumeId::root || names->empty())
@@ -264,26 +357,7 @@ Status rename_volume(const Arguments& arguments) {
     return Error{EXDEV,
                  "/" + path + " is not beside /" + volume->path + ": a volume stays in its folder"};
   if (name == kSnapshotsFolder) return Error{EINVAL, "that name is for snapshots"};
-
-  const auto check = [&](const VolumeTable& table) -> Status {
-    const auto beside = names_in(**root, volume->above.front());
-    AHEAD_TRY(beside);
-    if (std::ranges::count(*beside, root_of(volume->id), &Name::ino) == 0)
-      return Naming::nameless(*volume);
-    const auto occupant = std::ranges::find(*beside, name, &Name::name);
-    const auto namesake = std::ranges::find(table.volumes, path, &VolumeEntry::path);
-    const bool is_taken = (occupant != beside->end() && occupant->ino != root_of(volume->id)) ||
-                          (namesake != table.volumes.end() && namesake->id != volume->id);
-    return is_taken ? Error{EEXIST, "/" + path + " exists"} : Status();
-  };
-  Naming naming(arguments, **root, *volume);
-  AHEAD_TRY(naming.begin(check));
-  AHEAD_TRY(unfinished(naming.set_name(name)));
-  AHEAD_TRY(unfinished(loosen_seal(arguments, *volume)));
-  AHEAD_TRY(unfinished(
-      naming.end([&](VolumeEntry& entry) { entry.path.replace(0, volume->path.size(), path); })));
-  std::cout << "Volume " << uint32_t(volume->id) << " is now /" << path << ".\n";
-  return {};
+  return give_name(arguments, **root, *volume, path);
 }
 
 Status delete_volume(const Arguments& arguments) {
@@ -293,12 +367,18 @@ Status delete_volume(const Arguments& arguments) {
   AHEAD_TRY(turn);
   const auto root = reach_as_administrator(arguments);
   AHEAD_TRY(root);
+  const auto settled = settle_path(arguments, **root, joined(*names));
+  AHEAD_TRY(settled);
   const auto table = read_volume_table(arguments, **root);
   AHEAD_TRY(table);
   // This comes first, since a new volume may have that path by now.
   const auto begun = std::ranges::find_if(table->volumes, [&](const VolumeEntry& one) {
     return one.is_half_deleted() && one.path == concat(joined(*names), kAbandoned);
   });
+  // The table's volume of that path is not the one that the operator has seen there.
+  if (*settled == Settled::renamed)
+    return Error{ECANCELED, "nothing was deleted, since that volume has another name now"};
+  if (*settled == Settled::name_removed && begun == table->volumes.end()) return {};
   const auto volume = begun != table->volumes.end() ? *begun : volume_at(*table, joined(*names));
   AHEAD_TRY(volume);
   if (!volume->is_deleted()) AHEAD_TRY(take_out_of_share(arguments, **root, *table, *volume));

@@ -12,6 +12,7 @@
 #include "fs/rules.h"
 #include "server/cluster/peers/caller.h"
 #include "tools/admin/survey.h"
+#include "tools/admin/undone_deletions.h"
 
 namespace ahead::tools {
 namespace {
@@ -327,6 +328,7 @@ Result<std::vector<VolumeEntry>> all_volumes(const Arguments& arguments, client:
   auto table = read_volume_table(arguments, root);
   AHEAD_TRY(table);
   AHEAD_TRY(note_named_volumes(root, *table));
+  AHEAD_TRY(note_undone_deletions(arguments, root, *table, &VolumeEntry::is_deleted));
   std::erase_if(table->volumes, [](const VolumeEntry& entry) { return !entry.is_attached; });
   return std::move(table->volumes);
 }
@@ -336,6 +338,8 @@ Result<VolumeEntry> volume_at(const Arguments& arguments, client::DirectLink& ro
   auto table = read_volume_table(arguments, root);
   AHEAD_TRY(table);
   if (!volume_at(*table, path)) AHEAD_TRY(note_named_volumes(root, *table));
+  if (!volume_at(*table, path))
+    AHEAD_TRY(note_undone_deletions(arguments, root, *table, deleted_at_or_below(path)));
   return volume_at(*table, path);
 }
 
