@@ -53,7 +53,7 @@ std::string LockNotes::new_path(Ino file, uint32_t uid) {
 // It is synced, since a holder on another machine outlasts a power cut here.
 Result<std::shared_ptr<void>> LockNotes::add(Ino file, uint32_t uid) {
   const std::string path = new_path(file, uid);
-  if (const Status written = replace_file(path, format_machines(known_machines())); !written) {
+  if (const Status written = replace_file(path, format_machines(known_machines(file))); !written) {
     log_warning("cannot take a lock: ", written.error().message);
     return Error{ENOLCK};
   }

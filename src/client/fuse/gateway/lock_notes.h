@@ -5,7 +5,8 @@
 // refuses that user the file until the NFS machines have closed it.
 //
 // A machine opens its files again only when it notices the restart, which can take a lease period.
-// So a note names the machines that were known. A close counts once they are back, or after that.
+// So a note names the machines that had the file open. A close counts once they are back, or after
+// that.
 //
 // A lock also ends when the NFS server gives up on a silent machine, which may come back at any
 // time or never. Its note fences the user only from when that machine is back.

@@ -15,11 +15,17 @@ namespace {
 constexpr int64_t kLeaseSeconds = 90;  // unless nfs.conf has another
 
 // A client may leave while they are being read.
-std::vector<std::string> read_infos() {
+std::vector<std::string> read_infos(Ino opened = Ino::none) {
   const std::string folder = "/proc/fs/nfsd/clients/";
   std::vector<std::string> infos;
   if (const auto clients = list_folder(folder)) {
     for (const std::string& client : *clients) {
+      if (opened != Ino::none) {
+        // Each of its opens is listed with `superblock: "MAJOR:MINOR:INODE"`.
+        const Result<std::string> states = read_file(concat(folder, client, "/states"));
+        if (states && states->find(concat(":", uint64_t(opened), "\"")) == std::string::npos)
+          continue;
+      }
       if (const auto info = read_file(concat(folder, client, "/info"))) infos.push_back(*info);
     }
   }
@@ -38,9 +44,9 @@ int64_t seconds_of_silence(const std::string& info) {
 
 }  // namespace
 
-Machines known_machines() {
+Machines known_machines(Ino opened) {
   Machines machines;
-  for (const std::string& info : read_infos()) machines.merge(parse_machines(info));
+  for (const std::string& info : read_infos(opened)) machines.merge(parse_machines(info));
   return machines;
 }
 

@@ -6,12 +6,15 @@
 #include <map>
 #include <string>
 
+#include "fs/inode.h"
+
 namespace ahead::client::mount {
 
 // NFS 4 clients by name, each with the id that it keeps until it or the server forgets its state.
 using Machines = std::map<std::string, std::string>;
 
-Machines known_machines();
+// All, or those that have this file open.
+Machines known_machines(Ino opened = Ino::none);
 // Those whose leases have run out, or else whichever have been silent for longest.
 Machines silent_machines();
 
