@@ -16,6 +16,8 @@ the machines that the note names are back, or after two minutes.
 **Other ways.** A fence for a fixed time lets a slow script through, and keeps out a program that has closed the file and starts again.
 Lifting it at the first close would let the same user's `cat` on another machine end it. Letting locks be reclaimed needs the servers to
 know that nobody had them meanwhile.
+At first a note named every machine that the NFS server knew. One that had just unmounted never came back, and so kept the fence up for the two
+minutes. It now names those that have the file open, for which the daemon reads the server's lists of open files.
 
 **Cost.** A synced file on local disk for each first lock. NFS does not say whose open it is, so another user who keeps the file open
 prolongs the fence.
