@@ -16,3 +16,4 @@ its verdict. The daemon builds no more blocks than a server would have, and stor
 **Test.** The last two of `test_odd_jobs_on_a_shared_host.py`.
 
 **Elsewhere.** `MappedFiles` forgot abandoned writes only when a mapping was closed. The offsets of a repeated batch were never checked either.
+`ClosedFiles`, which came later, kept the files of refused batches too, and the same test found that at 2.3 GiB. It now drops those at the verdict.

@@ -40,7 +40,7 @@ def test_random_messages_leave_the_daemon_serving(host, seed):
     assert Login(host, EVE).run("echo more >more; cat more").output == "more\n"
 
 
-@pytest.mark.parametrize("flood", ["halves", "statuses", "wants", "batches"])
+@pytest.mark.parametrize("flood", ["halves", "statuses", "wants", "batches", "wishes", "outdated"])
 def test_many_sockets_of_one_user_share_one_budget(host, flood):
     def most_megabytes():
         return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{host.pid}/status").read_text())[1]) // 1024

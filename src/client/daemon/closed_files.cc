@@ -62,7 +62,21 @@ void ClosedFiles::note_verdict(const std::vector<Ino>& files, const Verdict* ver
           inode.links > 0 ? std::optional(inode.content_version) : std::nullopt;
     }
   }
-  for (const Ino file : files) remove_writer(file);
+  // A refused batch may name any numbers, so its job keeps only files that there is news of.
+  auto job = verdict ? jobs_.find(verdict->stream) : jobs_.end();
+  for (const Ino file : files) {
+    if (const File& known = files_.at(file);
+        known.is_by_job && !known.saved && known.writers == 2) {
+      if (!verdict && job == jobs_.end())
+        job = std::ranges::find_if(
+            jobs_, [&](const auto& one) { return one.second.written.contains(file); });
+      if (job != jobs_.end() && job->second.written.erase(file) > 0) {
+        job->second.seem_closed.erase(file);
+        remove_writer(file);
+      }
+    }
+    remove_writer(file);
+  }
 }
 
 void ClosedFiles::note_survey(StreamId stream, const OpenFiles& open) {
