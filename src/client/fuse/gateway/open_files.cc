@@ -97,15 +97,18 @@ Result<std::shared_ptr<UsersLocks>> OpenFiles::add_owner(Share& user, const Muta
   if (locks) {
     user.give_back(*stream);
   } else {
-    locks = std::make_shared<UsersLocks>(user, *stream, std::move(*note));
+    locks = std::make_shared<UsersLocks>(user, *stream);
   }
   if (!is_open(lock.ino)) return Error{EIO};
+  files_.at(lock.ino).notes[lock.owner] = std::move(*note);
   return files_.at(lock.ino).owners[lock.owner] = locks;
 }
 
 void OpenFiles::remove_owner(const Mutation& lock) {
   const std::lock_guard guard(mutex_);
-  if (is_open(lock.ino)) files_.at(lock.ino).owners.erase(lock.owner);
+  if (!is_open(lock.ino)) return;
+  files_.at(lock.ino).owners.erase(lock.owner);
+  files_.at(lock.ino).notes.erase(lock.owner);
 }
 
 Status OpenFiles::lock(Share* asker, pid_t thread, const Mutation& lock) {

@@ -14,8 +14,7 @@ namespace ahead::client::mount {
 // One user's locks on one file. They end with it, if not before.
 class UsersLocks {
  public:
-  UsersLocks(Share& user, Stream stream, std::shared_ptr<void> note)
-      : user_(user), note_(std::move(note)), stream_(stream) {}
+  UsersLocks(Share& user, Stream stream) : user_(user), stream_(stream) {}
   UsersLocks(const UsersLocks&) = delete;
   ~UsersLocks() { user_.client().close_stream(stream_.id); }
 
@@ -29,7 +28,6 @@ class UsersLocks {
 
  private:
   Share& user_;
-  const std::shared_ptr<void> note_;  // see LockNotes
   std::mutex turn_;
   Stream stream_;
   std::vector<Lock> ranges_;
@@ -58,6 +56,7 @@ class OpenFiles {
     Share* holder = nullptr;  // whose client keeps it, should it be removed
     size_t opens = 0;
     std::map<uint64_t, std::shared_ptr<UsersLocks>> owners;
+    std::map<uint64_t, std::shared_ptr<void>> notes;  // by owner: see LockNotes
   };
 
   std::shared_ptr<UsersLocks> locks_of_owner(const Mutation& lock);
