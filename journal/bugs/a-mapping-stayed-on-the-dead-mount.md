@@ -14,6 +14,9 @@ A page that differs from the file is copied over if it is dirty and the file's t
 **Not built.** Ending every job that has a writable mapping is simpler, but jobs are promised to outlast their daemon. `msync` cannot tell whether anything was lost, since it always fails on a dead mount.
 Only `smaps` tells whether pages are dirty, and only for a whole mapping, so the equal pages are unmapped first.
 
-**What remains.** The kernel cleans a page when it fails to write it back, after half a minute or at an `msync`, and the job then ends. A private mapping of over 1 GiB still gives `SIGBUS` for pages that it had not read.
+**A wrong first try.** The kernel cleans a page when it fails to write it back: after half a minute, or at anybody's `sync`. On a busy machine 3 runs of 16 ended, presumably so.
+A clean page is now copied too if the file has not changed since it was mapped, as it cannot then be stale.
+
+**What remains.** If the file has changed since, even by the job's own write-back, such a page ends the job. A private mapping of over 1 GiB still gives `SIGBUS` for pages that it had not read.
 
 **Test.** Those that name a restart in `test_stores_to_mappings.py`.

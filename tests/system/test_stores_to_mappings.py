@@ -1,4 +1,5 @@
 """A job's shared mappings of the share, beside other writers and across restarts."""
+import ctypes
 import os
 import subprocess
 import time
@@ -273,6 +274,16 @@ pages[9003:9008] = b"three\""""))
     assert job.read_line() == "ready\n", job.errors
     restart_daemon(office, ending), job.tell(), job.finish()
     assert centre.plain("tr -d '\\0' <file").output == "onetwothree"
+
+
+def test_stores_outlast_a_restart_though_the_kernel_has_failed_to_write_them_back(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("truncate -s 40M file")
+    job = start_ready(office, pausing_python(lab, 'pages = mmap.mmap(os.open("file", os.O_RDWR), 0); pages[0] = 65; pause()'))
+    mount = os.open(office.mount, os.O_RDONLY)
+    office.daemon("kill"), ctypes.CDLL(None).syncfs(mount), os.close(mount), office.daemon("start")
+    job.tell(), job.finish()
+    assert centre.plain("head -c 1 file").output == "A"
 
 
 def test_stores_from_before_a_restart_do_not_undo_what_a_colleague_has_saved_meanwhile(lab):

@@ -83,7 +83,8 @@ bool has_clean_pages(const Mapping& mapping) {
 }
 
 // A page that differs from the file has either stores or stale bytes. It is known to be stores if
-// it is dirty, and nobody has changed the file since the old daemon's cache last showed it.
+// nobody has changed the file since the old daemon's cache last showed it, and either the page is
+// dirty, or that was still the content that was mapped.
 void copy_stores(const Mapping& mapping, char* fresh, const struct stat& file) {
   const size_t size = whole_pages(file.st_size);
   const size_t length = std::min(mapping.length, size - std::min<size_t>(size, mapping.offset));
@@ -98,8 +99,9 @@ void copy_stores(const Mapping& mapping, char* fresh, const struct stat& file) {
     if (!differs(at)) sys(SYS_madvise, mapping.start + at, kPage, MADV_DONTNEED);
   });
   Inode known;
-  if (has_clean_pages(mapping) || !program().cache.find_inode(mapping.ino, known) ||
-      to_time(job().settings.status_of(known).st_mtim) != to_time(file.st_mtim))
+  if (!program().cache.find_inode(mapping.ino, known) ||
+      to_time(job().settings.status_of(known).st_mtim) != to_time(file.st_mtim) ||
+      (known.content_version != mapping.validated.version && has_clean_pages(mapping)))
     die(kStoresLost);
   // A sibling may still be storing to the page, and copying it too.
   for_each_resident_page(mapping, length, [&](size_t at) {

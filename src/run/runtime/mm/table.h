@@ -65,7 +65,7 @@ struct Mapping {
   Ino ino{};
   FileId id;
   uint64_t offset = 0;
-  ValidatedVersion validated;  // of the content that a copy shows
+  ValidatedVersion validated;  // of the content that a copy shows, or real pages at least
   uint32_t pieces = 0;         // of the cache that it was made of, before any split
   Region* region = nullptr;
   // A mapping keeps its open file description, and so a flock, after the last close. This has the

@@ -171,6 +171,8 @@ long map_real(Mapping& mapping, SyscallArgs call) {
   }
   if (mapping.is_of_local_file() && !mapping.may_write) return call_now(call);
   if (mapping.is_of_share()) AHEAD_PASS(hold_real_file(mapping.ino));
+  if (Inode known; mapping.is_of_share() && program().cache.find_inode(mapping.ino, known))
+    mapping.validated.version = known.content_version;
   // If the daemon is replaced during the call, the mapping is at worst moved without need.
   if (!mapping_summary().has_real_share_files) program().mappings->mount = job().daemon.mounts;
   const long result = pass(call, is_anonymous ? "" : "----f", "shared memory");
