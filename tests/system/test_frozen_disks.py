@@ -31,7 +31,6 @@ def test_a_volume_stays_usable_if_it_moves_to_a_group_with_one_hung_disk(lab, fa
         move_and_read()
 
 
-@pytest.mark.known_bug("disk4", controls=("paused",))
 @pytest.mark.lab(servers=3)
 @pytest.mark.parametrize("fault", ["hung_disk", "paused"])
 def test_a_follower_whose_disk_hangs_is_no_spare(lab, fault):

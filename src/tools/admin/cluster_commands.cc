@@ -124,6 +124,7 @@ Status init(const Arguments& arguments) {
 std::string state_of(const Report* report, Position head) {
   if (!report) return "down";
   if (!report->trouble.empty()) return "waiting: " + report->trouble;
+  if (report->has_hung_disk) return "waiting: its disk hangs";
   if (!report->store_open) return "copying a store";
   if (!report->votes) return "waiting: it does not vote yet";
   return concat(report->leading ? "sequencer" : "follower", report->holds(head) ? "" : "; behind",
@@ -134,7 +135,8 @@ std::string state_of(const Report* report, Position head) {
 // take over, and an operator who upgrades one server at a time waits for just that. One that
 // nobody hears votes and keeps up for some seconds, but gets no answer from the sequencer.
 bool could_take_over(const Report* report, Position head) {
-  return report && report->votes && report->holds(head) && report->sequencer != 0;
+  return report && report->votes && !report->has_hung_disk && report->holds(head) &&
+         report->sequencer != 0;
 }
 
 void say_versions(const Survey& survey, const Report& sequencer) {
