@@ -14,6 +14,7 @@ The daemon starts the write-back of mapped files of up to 32 MiB once a second, 
 **Not built.** Guessing the file's content at each flush needs a checkpoint from before the stores, and a guess after each call leaves a gap until the next store.
 Finding dirty pages by faults sends stale bytes beside the stores, unless every writer on the machine breaks the lease. Five other bugs had the same root, and each needed a rule of its own.
 
-**Cost.** A process with such a mapping waits at every guess. SQLite in WAL mode pays round trips for each lock again: before leases, 20 inserts over 60 ms took 27.8 s, and with them 0.19 s.
+**Cost.** A process with such a mapping waits at every guess. SQLite in WAL mode pays round trips for each lock again: 10 inserts over 60 ms took 14.5 s (one run, on a busy machine),
+where leases had done 20 in 0.19 s. With no delay, 100 took 4.6 s, and 4.8 s on the plain mount. Pages are saved whole, so a store undoes what another client has just written in its page.
 
 **Test.** `test_a_store_that_msync_has_saved_is_in_the_file`.

@@ -83,14 +83,13 @@ def test_stores_reach_the_file_without_a_call(lab, place):
     job.finish(None)
 
 
-def test_a_database_with_a_shared_index_loses_no_row(lab):
-    client = lab.client("client", "2ms")
+@pytest.mark.parametrize("chaos", ["0", "20"])
+def test_a_database_with_a_shared_index_loses_no_row(lab, chaos):
+    client = lab.client("client")
     script = """rm -f db*; sqlite3 db 'pragma journal_mode = wal; create table t(n)'
-        for n in 1 2 3; do seq -f 'insert into t values (%g);' 20 | sqlite3 db; done; sqlite3 db 'select sum(n) from t'"""
-    job = client.run(script)
-    assert job.output == "wal\n630\n"
-    assert client.run(script, "--chaos", "20").output == job.output
-    assert lab.client("other").plain("sqlite3 db 'pragma integrity_check; select count(*) from t'").output == "ok\n60\n"
+        for n in 1 2 3; do seq -f 'insert into t values (%g);' 500 | sqlite3 db; done; sqlite3 db 'select sum(n) from t'"""
+    assert client.run(script, "--chaos", chaos, timeout=1200).output == "wal\n375750\n"
+    assert lab.client("other").plain("sqlite3 db 'pragma integrity_check; select count(*) from t'").output == "ok\n1500\n"
 
 
 @PLACES

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from harness import PYTHON, eventually, local
 from harness.stale import NEW, OLD, Stale, await_rest, proc_file, processes
+from test_ended_jobs import has_no_batches
 
 REGIONS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/regions.py"
 KINDS = ["anonymous", "memfd", "unlinked", "share"]
@@ -35,6 +36,15 @@ def test_a_wrong_guess_that_passed_through_memory_is_undone_and_only_that(lab, k
     job = stale.heal()
     assert job.output == f"{NEW} 2 1\n" and stale.centre.plain("cat log").output == NEW
     assert job.stats["processes_rolled_back"] == (3 if how == "spawns" else 2)
+    assert stale.centre.plain(f"grep -c {OLD} mapped log || true").output.count(":1") == 0
+
+
+@pytest.mark.parametrize("how", ["semaphore", "spins"])
+def test_no_wrong_guess_passes_through_a_mapped_file_of_the_share(lab, how):
+    stale = Busy(lab, f"exec {REGIONS} passes_a_guess share {how}")
+    eventually(lambda: not has_no_batches(stale.office))
+    stale.job.tell()
+    assert stale.heal().output == f"{NEW} 2 1\n" and stale.centre.plain("cat log").output == NEW
     assert stale.centre.plain(f"grep -c {OLD} mapped log || true").output.count(":1") == 0
 
 

@@ -50,6 +50,8 @@ def passes_a_guess(kind, how):
         guess(), os.read(os.open("calm", os.O_RDONLY), 9)
         time.sleep(999)
 
+    if kind == "share":
+        pages[0], pages[SIZE - 1]  # while the mount can still fill them
     bystander, listener = in_child(stand_by), in_child(listen)
     print("ready"), os.read(0, 1)
     pages[0] += 1
