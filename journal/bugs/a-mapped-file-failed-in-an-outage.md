@@ -10,8 +10,8 @@ gave `ENOTCONN`. Release 0.3.0 passes the test.
 **Cause.** From reading: every shared mapping is now the mount's, and so is each read and write of a file for which `is_mapped()` holds. The mount
 applies `patience` to them, and only `msync` is repeated on a new mount. docs/use/jobs.md has also lost its sentence about `SIGBUS`.
 
-**Fix.** None yet. Let the mount wait without `patience` for files opened with `kKeepsLocks`, and repeat a read or a positioned write after `ENOTCONN`
-or `ECONNABORTED`, as `sync_mapping()` does.
+**Fix.** The mount goes on asking for a page of a job's mapping while it is cut off. After `EIO` or the daemon's end, a read or a positioned write waits for the servers as the job's own
+calls do, and is made again. Stores and other writes are [still open](a-jobs-msync-gave-up-in-an-outage.md).
 
 **Test.** `test_a_job_that_has_a_file_mapped_waits_out_an_outage`.
 

@@ -9,7 +9,7 @@ test.
 
 **Cause.** From reading: `LockHolders::find()` asks `Overlay::has_mappings()`, which now counts every shared mapping, since all are on the mount.
 
-**Fix.** None yet. Count only mappings that can have stores, as by `Process::mount_of_stores`.
+**Fix.** Only mappings that can have stores count, by `Process::mount_of_stores`.
 
 **Test.** `test_a_shell_with_a_read_only_mapping_outlasts_a_lost_lock`.
 

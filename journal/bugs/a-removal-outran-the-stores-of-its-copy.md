@@ -11,8 +11,13 @@ neither file. Release 0.3.0 passes the test.
 to a second, and `save_real_stores()` runs only at `fsync`, `close`, unmapping and the process's end. So later changes and output overtake them.
 `dead_mount.cc` holds back only what follows the daemon's death.
 
-**Fix.** None yet. Write back a process's dirty mappings before a change of its own that can destroy an original (`may_destroy_original()`), and of
-siblings that have heard from it. `is_mapped()` files could be synced for the whole job instead.
+**Fix.** A call that removes, renames or truncates anything, on any disk, first saves the stores of all the job's processes. If that fails, and no call has told the program yet, the job ends.
+
+**Not built.** Saving before every call that could tell anybody anything, as leases did. On the mount that is a round trip for each line that a mapper prints.
+
+**Cost.** While a linker has its output mapped, its siblings' removals wait for that to be sent.
+
+**What remains.** An original that is overwritten in place, or removed by a plain program, does not wait for the stores, just as on the plain mount.
 
 **Test.** `test_a_removal_is_not_saved_before_the_stores_that_copied_its_file`.
 

@@ -10,7 +10,9 @@ Release 0.3.0 passes the test.
 **Cause.** From reading: `have_mappers_moved()` waits for every process that may have stores, and a stopped one cannot move. In `ahead shell` the same
 code sends it `SIGKILL` instead, with no message, which would hit an editor after Ctrl-Z. That is only from reading.
 
-**Fix.** None yet. Let a stopped mapper heed the reminder and stop again, as one does for a recall (`is_bound_to_heed`).
+**Fix.** The supervisor continues it until it has moved, and stops it again. Its parent hears of neither, as with a stopped writer that others wait for. A shell no longer kills it.
+
+**Cost.** Its handler of `SIGCONT` may run once more.
 
 **Test.** `test_a_stopped_mapper_does_not_hold_up_its_job_after_a_restart`.
 

@@ -16,7 +16,6 @@ def go_on(job, timeout=60):
     return job.finish(None, timeout)
 
 
-@pytest.mark.known_bug("rejob1", controls=("control",))
 @pytest.mark.parametrize("case", ["killed-stop", "killed-kill", "touched-kill", "control"])
 def test_a_removal_is_not_saved_before_the_stores_that_copied_its_file(lab, case):
     """P22, P23, P28. While the daemon is away, the job is killed or a colleague touches the copy. In the control it stays."""
@@ -39,7 +38,6 @@ os.unlink("source{turn}"), pause(), pages.close()"""))
 USES = {"load": "pages[-1]", "pread": "os.pread(file, 1, 19 << 20)", "pwrite": 'os.pwrite(file, b"x", 0), os.fsync(file)'}
 
 
-@pytest.mark.known_bug("rejob2", controls=("control-cut", "control-restart"))
 @pytest.mark.parametrize("use, outage", [("load", "cut"), *itertools.product(["pread", "pwrite", "control"], ["cut", "restart"])])
 def test_a_job_that_has_a_file_mapped_waits_out_an_outage(lab, use, outage):
     """P186, P187. The control does all three with a private mapping."""
@@ -56,7 +54,6 @@ pause(), {USES.get(use) or ", ".join(USES.values())}"""))
     job.finish(timeout=60)
 
 
-@pytest.mark.known_bug("rejob3", controls=("control",))
 @pytest.mark.parametrize("ending", ["stop", "kill", "control"])
 def test_a_stopped_mapper_does_not_hold_up_its_job_after_a_restart(lab, ending):
     """P15, P186: the script that would continue it has no mapping."""
@@ -70,7 +67,6 @@ def test_a_stopped_mapper_does_not_hold_up_its_job_after_a_restart(lab, ending):
     assert go_on(job, timeout=30).status == 0, job.errors
 
 
-@pytest.mark.known_bug("rejob4", controls=("control",))
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("kind", ["MAP_SHARED", "MAP_PRIVATE"], ids=["shared", "control"])
 def test_a_shell_with_a_read_only_mapping_outlasts_a_lost_lock(lab, kind):
@@ -84,3 +80,42 @@ print("mapped", flush=True), time.sleep(600)""")
     terminal.type("flock file sh -c 'echo has $((6 * 7)); sleep 600' &\n", "has 42")
     restart_daemon(office, "kill")
     terminal.type("wait $!; echo status $?\n", "status 137")
+
+
+@pytest.mark.parametrize("source", ["share", "local disk"])
+def test_nor_is_a_removal_saved_before_a_siblings_stores(lab, source):
+    office, centre = lab.client("office"), lab.client("centre")
+    path = "source" if source == "share" else f"{lab.scratch}/source"
+    centre.plain(f"printf 'only copy' >{path}; truncate -s 40M target")
+    job = start_ready(office, pausing_python(lab, f"""done = mmap.mmap(-1, 1)
+if os.fork() == 0:
+    pages = mmap.mmap(os.open("target", os.O_RDWR), 0)
+    pages[:9], done[0] = open("{path}", "rb").read(), 1
+    time.sleep(600)
+while not done[0]: time.sleep(0.01)
+os.unlink("{path}"), pause()"""))
+    office.daemon("kill"), job.kill(), job.finish(None), office.daemon("start")
+    assert centre.plain("head -c 9 target").output == "only copy"
+
+
+@pytest.mark.known_bug("map1", controls=("control",))
+@pytest.mark.parametrize("case", ["a colleague writes", "control"])
+def test_a_job_with_a_writable_mapping_and_no_stores_outlasts_a_restart(lab, case):
+    """P186. A clean page that differs from the file may be stale, or have stores whose write-back has failed."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("printf old >file")
+    job = start_ready(office, pausing_python(lab, 'pages = mmap.mmap(os.open("file", os.O_RDWR), 0); pages[0], pause()'))
+    office.daemon("kill"), centre.plain(":" if case == "control" else "printf new 1<>file"), office.daemon("start")
+    assert go_on(job).status == 0, job.errors
+
+
+@pytest.mark.known_bug("map2", controls=("control",))
+@pytest.mark.parametrize("patience", ["3s", "300s"], ids=["beyond patience", "control"])
+def test_a_jobs_msync_waits_out_an_outage(lab, patience):
+    """P187."""
+    office, centre = lab.client("office", settings=[f"patience = '{patience}'"]), lab.client("centre")
+    centre.plain("printf old >file")
+    job = start_ready(office, pausing_python(lab, """pages = mmap.mmap(os.open("file", os.O_RDWR), 0)
+pages[0], pause(), pages.write(b"new"), pages.flush()"""))
+    office.link("--cut"), job.tell(), time.sleep(12), office.link("--heal"), job.finish(timeout=60)
+    assert centre.plain("cat file").output == "new"

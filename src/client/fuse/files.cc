@@ -37,9 +37,15 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
       fills_pages && is_changed_by_others(request.mount, *(*handle)->inode);
   AHEAD_TRY(catch_up_with_other_users(request.mount, (*handle)->inode->ino()));
   const auto buffer = std::make_unique_for_overwrite<char[]>(size);
-  const Result<size_t> length =
-      node.program ? read_program(request.mount, node, offset, {buffer.get(), size})
-                   : (*handle)->inode->read(offset, {buffer.get(), size});
+  Result<size_t> length = node.program
+                              ? read_program(request.mount, node, offset, {buffer.get(), size})
+                              : (*handle)->inode->read(offset, {buffer.get(), size});
+  // A job waits out any outage, and a page that is refused would give its program SIGBUS.
+  while (!length && length.error().code == EIO && (*handle)->keeps_locks && file->lock_owner == 0 &&
+         request.mount.share.client().is_cut_off() && !request.mount.self_access.has_ended()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    length = (*handle)->inode->read(offset, {buffer.get(), size});
+  }
   AHEAD_TRY(length);
   if (fills_pages) {
     pages.has(offset, {buffer.get(), *length}, may_miss_change);

@@ -138,8 +138,8 @@ class Overlay {
   // False if the file may be paged by then, so that the write may be refused.
   bool announce_write(Ino ino) REQUIRES_JOB_LOCK;
   bool has_mappers(Ino ino) const REQUIRES_JOB_LOCK;
-  bool has_mappings() const REQUIRES_JOB_LOCK { return mappings_ > 0; }  // on the mount
-  void announce_writes_again() REQUIRES_JOB_LOCK;                        // to a new daemon
+  bool has_mappings() const { return mappings_ > 0; }  // on the mount; needs no lock
+  void announce_writes_again() REQUIRES_JOB_LOCK;      // to a new daemon
   void withdraw_unused_announcement(Ino ino) REQUIRES_JOB_LOCK;
   void map(Ino ino) REQUIRES_JOB_LOCK;
   void unmap(Ino ino) REQUIRES_JOB_LOCK;
@@ -193,7 +193,8 @@ class Overlay {
   alignas(64) List<LocalChange> local_changes_;  // that have been applied and not retired
   std::atomic<uint32_t> local_name_counts_[kNameSlots];
   Table<MountFile> on_mount_;
-  size_t mappings_, kept_;
+  std::atomic<size_t> mappings_;
+  size_t kept_;
   size_t shown_time_count_;
   Table<ShownTime> shown_times_;
 };

@@ -357,6 +357,7 @@ struct Process {
   // Which of the job's mounts it has mapped for writing: see runtime/mm/dead_mount.h.
   static constexpr uint32_t kNoMount = UINT32_MAX;
   std::atomic<uint32_t> mount_of_stores = kNoMount;
+  bool is_woken_to_move = false;          // to a new mount, though it counts as stopped
   std::atomic<bool> has_recalls = false;  // others want its grants: run/state/regions.h
   // It is stopped, and each of its threads will see to those before it runs on.
   std::atomic<bool> is_bound_to_heed = false;

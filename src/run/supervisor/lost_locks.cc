@@ -57,8 +57,10 @@ LockHolders LockHolders::find(const GrantedLocks& granted) {
   });
   // Stores to a mapping are saved as their process dies, and output to the mount once it is
   // released.
-  if (job().overlay.has_mappings() || journal.last_on_mount > journal.released)
-    holders.can_end_alone = false;
+  job().processes.for_each([&](const Process& process) {
+    holders.can_end_alone &= process.mount_of_stores == Process::kNoMount;
+  });
+  if (journal.last_on_mount > journal.released) holders.can_end_alone = false;
   return holders;
 }
 

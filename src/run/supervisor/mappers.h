@@ -8,8 +8,8 @@ namespace ahead::run {
 
 // Reaches those that compute or sleep, and make no call.
 void remind_mappers() REQUIRES_JOB_LOCK;
-// Whether no process may have stores on a dead mount any more. A shell does not wait for a command
-// that is stopped, and kills it.
-bool have_mappers_moved(bool is_shell) REQUIRES_JOB_LOCK;
+// Whether no process may have stores on a dead mount any more. One that is stopped is continued
+// until it has moved, which its parent is not told.
+bool have_mappers_moved() REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -298,7 +298,7 @@ void Supervisor::resume() {
   awaits_front_ = false;
   {
     const JobLock lock;
-    awaits_mappers_ = !have_mappers_moved(options_.is_shell);
+    awaits_mappers_ = !have_mappers_moved();
   }
   if (awaits_mappers_) return;
   asked_for_inos_ = true;  // some follow the welcome

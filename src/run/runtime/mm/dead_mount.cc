@@ -6,6 +6,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/upcalls.h"
+#include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/path.h"
 #include "wire/protocol/by_inode.h"
 
@@ -176,6 +177,12 @@ void follow_mount() {
     return !job().daemon.is_away && !lease_table().has_stopped && is_on_newest_mount();
   };
   if (!is_alive()) stand_still_until(is_alive);
+}
+
+long await_servers_of(Ino file) {
+  actor().back_off_for = std::max(actor().back_off_for, 1u);  // so it is asked, and not guessed
+  Inode inode;
+  return read_and_guess(file, Aspect::content, inode) == kRestart ? kRestart : 0;
 }
 
 long sync_mapping(char* start, size_t length, int flags) {

@@ -74,13 +74,14 @@ void save_real_stores(const SyscallArgs& call) {
   const Descriptor& file = descriptor(static_cast<int>(call.arguments[0]));
   const bool is_about_file = call.number == SYS_fsync || call.number == SYS_fdatasync ||
                              (call.number == SYS_close && file.may_write());
-  for (const Mapping& mapping : is_about_file ? all_mappings() : mappings_ended_by(call)) {
+  for (Mapping& mapping : is_about_file ? all_mappings() : mappings_ended_by(call)) {
     if (!mapping.is_on_mount() || !mapping.was_writable) continue;
     if (is_about_file && mapping.ino != file.ino) continue;
     long saved;
     do saved = sync_mapping(mapping.start, mapping.length, MS_SYNC);
     while (saved == -EINTR);
     if (saved == 0 || saved == -ENOMEM) continue;
+    mapping.has_told_of_loss = is_about_file;
     const JobLock lock;
     job().note_lost_stores(mapping.ino, static_cast<int>(-saved));
   }
@@ -94,6 +95,30 @@ void follow_locks(const SyscallArgs& call) {
   if (only_looks(call) || std::exchange(table.locks_followed, taken) == taken) return;
   // The call is over, so it cannot fail. The next one tries again.
   if (retry_on_restart(refresh_mappings) < 0) table.locks_followed = taken - 1;
+}
+
+bool may_destroy(const SyscallArgs& call) {
+  constexpr long kCalls[] = {SYS_unlink,    SYS_unlinkat,  SYS_rename,
+                             SYS_renameat,  SYS_renameat2, SYS_truncate,
+                             SYS_ftruncate, SYS_fallocate, SYS_creat};
+  if (call.number == SYS_open || call.number == SYS_openat)
+    return call.arguments[call.number == SYS_open ? 1 : 2] & O_TRUNC;
+  return std::ranges::count(kCalls, call.number) > 0;
+}
+
+// The lowest beyond `last` that another process may have stored to, or none.
+Ino next_file_of_other_mappers(Ino last) {
+  Ino next = Ino::none;
+  const JobLock lock;
+  job().processes.for_each([&](const Process& other) {
+    const bool is_us = &other == &process() && program().mappings;
+    if (is_us || other.mount_of_stores == Process::kNoMount) return;
+    for (const Hold& hold : other.holds) {
+      const Ino ino = hold.description->mapped;
+      if (ino > last && (next == Ino::none || ino < next)) next = ino;
+    }
+  });
+  return next;
 }
 
 }  // namespace
@@ -145,18 +170,47 @@ void heed_reminder() {
 
 // Opening a file on the mount drops the pages that another client has changed, and fsync saves
 // those that we have.
+long save_mapped_file(Ino ino) {
+  for (;;) {
+    const MayWaitOnMount waiting;
+    const OwnedFd file(outlast_outage(ino, [&] {
+      AHEAD_PASS(wait_until_files_committed("a mapped file"));
+      const long writable = open_through_mount(ino, O_RDWR);
+      const bool only_reads = writable == -EACCES || writable == -EROFS || writable == -ETXTBSY;
+      return only_reads ? open_through_mount(ino, O_RDONLY) : writable;
+    }));
+    if (file.get() == -ENOENT || file.get() == -ESTALE) return 0;  // removed long ago
+    AHEAD_PASS(file.get());
+    const long saved = sys(SYS_fsync, file.get());
+    if (saved != -ENOTCONN && saved != -ECONNABORTED) return saved;
+    AHEAD_PASS(await_servers_of(ino));
+  }
+}
+
+long save_stores_before(const SyscallArgs& call) {
+  constexpr const char* kWhy = "cannot save what was stored in a mapped file";
+  if (!job().overlay.has_mappings() || !may_destroy(call)) return 0;
+  for (const Mapping& mapping : all_mappings()) {
+    if (!mapping.is_on_mount() || !mapping.was_writable) continue;
+    const long saved = sync_mapping(mapping.start, mapping.length, MS_SYNC);
+    if (saved == -EINTR) return kRestart;
+    // One that msync has told may be removing its own broken copy.
+    if (saved < 0 && !mapping.has_told_of_loss) die(kWhy);
+  }
+  for (Ino ino{}; (ino = next_file_of_other_mappers(ino)) != Ino::none;) {
+    const long saved = save_mapped_file(ino);
+    if (saved == kRestart || saved == -EINTR) return kRestart;
+    if (saved < 0) die(kWhy);
+  }
+  return 0;
+}
+
 long save_real_mappings() {
   if (!mapping_summary().has_real_share_files) return 0;
   AHEAD_PASS(wait_until_files_committed("a mapped file"));
   for (const Hold& hold : process().holds) {
     const Ino ino = hold.description->mapped;
-    if (ino == Ino::none) continue;
-    const MayWaitOnMount waiting;
-    const long writable = open_through_mount(ino, O_RDWR);
-    const OwnedFd file(writable == -EACCES ? open_through_mount(ino, O_RDONLY) : writable);
-    if (file.get() == -ENOENT || file.get() == -ESTALE) continue;  // removed long ago
-    AHEAD_PASS(file.get());
-    AHEAD_PASS(sys(SYS_fsync, file.get()));
+    if (ino != Ino::none) AHEAD_PASS(save_mapped_file(ino));
   }
   return 0;
 }

@@ -28,6 +28,11 @@ namespace ahead::run {
 void mappings_before_call(const SyscallArgs& call);
 void mappings_after_call(const SyscallArgs& call);
 
+// Before a call that may destroy an original, on any disk: its copy may be in a mapping of any of
+// the job's processes. The job ends if those stores cannot be saved.
+long save_stores_before(const SyscallArgs& call);
+// As fsync, for a file that the job has mapped.
+long save_mapped_file(Ino ino);
 // Before a lock on the share is given up: stores to real mappings are saved.
 long save_real_mappings();
 // If the job has this file mapped: saves the stores, which gives it their time, and drops the pages

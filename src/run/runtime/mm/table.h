@@ -50,6 +50,7 @@ struct Mapping {
   bool is_shared = false;
   bool may_write = false;           // its descriptor allowed that
   bool was_writable = false;        // at any time
+  bool has_told_of_loss = false;    // a call has failed for its stores
   bool must_stay_open = false;      // see access.h
   bool is_being_lowered = false;    // between the two passes of lower_access()
   bool made_its_file = false;       // its descriptor came from the open() that created the file

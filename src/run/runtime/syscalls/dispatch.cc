@@ -52,6 +52,7 @@ long apply_rule(const SyscallArgs& call) {
   if (!rule) program().note_untracked_state();
   if (!rule) return call.number >= kFirstX32Call ? -ENOSYS : pass(call, "", "another system call");
   AHEAD_PASS(check_arguments(call));
+  AHEAD_PASS(save_stores_before(call));
   if (reads_deleted_snapshot(call)) return -ESTALE;
   if (rule->handle) {
     const long result = rule->handle(call);

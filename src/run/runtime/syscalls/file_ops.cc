@@ -7,6 +7,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/access.h"
+#include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/local_locks.h"
@@ -133,8 +134,10 @@ class ShareOps final : public SeekableOps {
     Descriptor& file = descriptor(fd);
     if (!job().overlay.is_paged(file.ino))
       return read_share(file.ino, file.validated, bytes, offset);
-    return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
-                "a mapped file");
+    return outlast_outage(file.ino, [&] {
+      return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
+                  "a mapped file");
+    });
   }
 
   long store(int fd, std::span<const char> bytes, Offset offset) const override {
@@ -146,6 +149,8 @@ class ShareOps final : public SeekableOps {
     const auto write_on_mount = [&](long number, uint64_t at) {
       return pass(syscall_args(number, fd, bytes.data(), bytes.size(), at), "f", "a mapped file");
     };
+    if (offset && !(file.flags() & O_APPEND))
+      return outlast_outage(file.ino, [&] { return write_on_mount(SYS_pwrite64, *offset); });
     if (offset) return write_on_mount(SYS_pwrite64, *offset);
     if (!(file.flags() & O_APPEND)) AHEAD_PASS(give_offset_to_kernel(fd));
     return write_on_mount(SYS_write, 0);
@@ -179,8 +184,13 @@ class ShareOps final : public SeekableOps {
   long sync(int fd) const override {
     const Descriptor& file = descriptor(fd);
     // Only the mount knows what becomes of the writes that it has taken.
-    if (job().overlay.is_paged(file.ino) || lease_table().unsaved.might_have(file.ino))
-      AHEAD_PASS(FileOps::sync(fd));
+    if (job().overlay.is_paged(file.ino) || lease_table().unsaved.might_have(file.ino)) {
+      const bool is_ours = !(file.flags() & O_PATH) && [&] {
+        const JobLock lock;
+        return job().overlay.has_mappers(file.ino);
+      }();
+      AHEAD_PASS(is_ours ? save_mapped_file(file.ino) : FileOps::sync(fd));
+    }
     // If it were killed, the kernel would free its locks at once.
     if (program().took_local_locks) AHEAD_PASS(await_saving_before_exit());
     return file.flags() & O_PATH ? -EBADF : lost_stores_of(file);

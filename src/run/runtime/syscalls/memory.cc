@@ -408,10 +408,13 @@ long sys_munmap(char* address, size_t length) {
 
 long sys_msync(const SyscallArgs& call) {
   const MayWaitOnMount waiting;
-  const long result = call_now(call);
-  if (result != -ENOTCONN && result != -ECONNABORTED) return result;
-  return sync_mapping(reinterpret_cast<char*>(call.arguments[0]), call.arguments[1],
-                      static_cast<int>(call.arguments[2]));
+  auto* const start = reinterpret_cast<char*>(call.arguments[0]);
+  long result = call_now(call);
+  if (result == -ENOTCONN || result == -ECONNABORTED)
+    result = sync_mapping(start, call.arguments[1], static_cast<int>(call.arguments[2]));
+  for (Mapping& mapping : mappings_in(start, call.arguments[1]))
+    mapping.has_told_of_loss |= result < 0;
+  return result;
 }
 
 long sys_mremap(const SyscallArgs& call) {
