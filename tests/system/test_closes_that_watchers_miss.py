@@ -1,0 +1,55 @@
+"""A watch hears IN_CLOSE_WRITE once a changed file's last writer has closed it."""
+import subprocess
+import time
+
+import pytest
+
+pytestmark = pytest.mark.lab(leases=True)
+
+
+def start_watcher(client):
+    watcher = client.start_plain("exec timeout 20 inotifywait -m -e modify,close_write --format '%e %f' inbox 2>&1")
+    await_line(watcher, "Watches established.")
+    return watcher
+
+
+def await_line(watcher, event):
+    assert event + "\n" in iter(watcher.read_line, "")
+
+
+@pytest.mark.known_bug("remnt2", controls=("control",))
+@pytest.mark.parametrize("start", [pytest.param("start", id="job"), pytest.param("start_plain", id="control")])
+def test_a_close_is_heard_though_the_writers_job_still_reads_the_file(lab, start):
+    """As when `tail -f` or `less` shows a log in the `ahead shell` that has written it."""
+    office, branch = lab.client("office"), lab.client("branch")
+    office.plain("mkdir inbox; touch inbox/file")
+    watcher = start_watcher(office)
+    writer = getattr(branch, start)("exec 3<inbox/file; echo one >inbox/file; echo; read", stdin=subprocess.PIPE)
+    writer.read_line()
+    await_line(watcher, "CLOSE_WRITE,CLOSE file")
+
+
+@pytest.mark.known_bug("remnt3", controls=("control",))
+@pytest.mark.parametrize("ending", ["stop", "kill", "control"])
+def test_a_jobs_close_is_heard_though_its_daemon_was_restarted_since_its_last_write(lab, ending):
+    office, branch = lab.client("office"), lab.client("branch")
+    office.plain("mkdir inbox")
+    watcher = start_watcher(office)
+    writer = branch.start("exec 3>inbox/file; echo one >&3; echo; read; mkdir alive; echo; read", stdin=subprocess.PIPE)
+    writer.read_line()
+    if ending != "control":
+        branch.daemon(ending), branch.daemon("start")
+    writer.tell(), writer.read_line(), writer.tell(), writer.finish()
+    await_line(watcher, "CLOSE_WRITE,CLOSE file")
+
+
+@pytest.mark.known_bug("remnt6", controls=("control",), race=True)
+@pytest.mark.parametrize("age", [pytest.param(0, id="new watch"), pytest.param(3, id="control")])
+def test_a_new_watch_hears_the_close_of_a_file_that_was_written_before(lab, age):
+    office, branch = lab.client("office"), lab.client("branch")
+    office.plain("mkdir inbox")
+    writer = branch.start_plain("exec 3>inbox/file; echo one >&3; sync inbox/file; echo; read", stdin=subprocess.PIPE)
+    writer.read_line(), time.sleep(1)
+    watcher = start_watcher(office)
+    time.sleep(age), writer.tell(), writer.finish()
+    await_line(watcher, "CLOSE_WRITE,CLOSE file")
