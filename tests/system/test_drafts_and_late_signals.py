@@ -7,6 +7,8 @@ import time
 
 import pytest
 from cut_link_rig import PROJECT, behind_a_cut_link
+from file_rig import script_file
+from harness import PYTHON
 from stream_rig import AHEAD, ahead_or_waiting, started, with_original
 
 CHECKS = {"cmp": "! cmp -s draft ../source", "size": "test -s draft", "a later log": "echo >log; cat log >/dev/null",
@@ -120,3 +122,24 @@ def test_a_warning_that_is_ignored_by_default_reaches_its_handler(lab, name):
     job = lab.client("office").start(f"trap 'exit 7' {name}; echo ready; for i in $(seq 40); do sleep 0.1; done")
     job.read_line(), job.process.send_signal(signal.Signals[f"SIG{name}"])
     assert job.finish(None).status == 7
+
+
+@pytest.mark.known_bug("reout8", controls=("control",), race=True)
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("send", [os.killpg, os.kill], ids=["to the group", "control"])
+def test_real_time_signals_to_a_jobs_group_all_arrive_through_rollbacks(lab, send):
+    """P25, P270."""
+    office, centre = lab.client("office", "10ms"), lab.client("centre")
+    centre.plain("touch header{0..99}"), office.run("cat header*")
+    centre.start_plain("while :; do for file in header*; do echo $RANDOM >$file; done; done")
+    program = script_file(lab, """import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [40, 41]), print("ready", flush=True)
+count = 0
+while signal.sigwait([40, 41]) == 40: open(f"header{count // 20 % 100}").read(); count += 1
+print(count)""")
+    with started(office, AHEAD, "run", "--", *PYTHON.split(), program) as job:
+        job.stdout.readline()
+        for _ in range(2000):
+            send(job.pid, 40), time.sleep(0.002)
+        time.sleep(3), send(job.pid, 41)
+        assert job.communicate(timeout=100)[0] == b"2000\n"
