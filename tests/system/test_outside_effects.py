@@ -391,6 +391,23 @@ def test_a_full_output_stops_no_other(lab, flood):
     job.finish()
 
 
+@pytest.mark.parametrize("step", [":", pytest.param("rm dir/2", marks=pytest.mark.known_bug("mend1"))], ids=["nothing else", "a removal"])
+def test_a_full_output_does_not_stop_one_whose_news_of_it_was_undone(lab, step):
+    """The shell reaps the writer and then `sleep`. It goes back with the writer, and reaps `sleep` again."""
+    fifo = lab.scratch / "fifo"
+    os.mkfifo(fifo)
+    with open(os.open(fifo, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as reader:
+        office, job, _ = run_ahead_of_cut_link(lab, f"(echo line; cat dir/1) & sleep 0.5; {step}; : >sign; wait", f">{fifo}")
+        eventually(lambda: not any("sleep\0" in proc_file(pid, "cmdline") for pid in processes(job)))
+        await_rest(job)
+        local(f"dd if=/dev/zero of={fifo} bs=4k oflag=nonblock", status=1)  # takes the room that the line was counting on
+        office.link("--heal")
+        eventually((lab.client("centre").mount / "sign").exists, 20)
+        os.set_blocking(reader.fileno(), True)
+        assert reader.readall().endswith(b"line\n" + (office.mount / "dir/1").read_bytes())
+    job.finish()
+
+
 @pytest.mark.parametrize("kind", ["SOCK_DGRAM", "SOCK_SEQPACKET", "SOCK_STREAM"])
 def test_a_socket_that_must_not_block_takes_as_much_as_it_says(lab, kind):
     (lab.scratch / "fill.py").write_text(f"""

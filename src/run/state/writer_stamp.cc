@@ -59,6 +59,8 @@ void WriterStamp::inform(Process& observer) const {
   expire_makers_checkpoint(observer);
   Antecedents learned = antecedents();
   learned.risk = 0;  // it counts as taken only with the checkpoint for it
+  // Its own effect tells it nothing, and may have been undone together with its news of output.
+  if (by_ == &observer && at_ >= observer.born_at) learned.streamed = past_.streamed;
   observer.antecedents.learn(learned);
 }
 
