@@ -176,14 +176,14 @@ def fill(client, each):
 
 
 def second_file_of_rows(lab, client):
-    """Restarts the server until RocksDB has compacted all rows into two files, which it cuts at 64 MiB. Leaves it stopped."""
+    """Restarts the server until RocksDB has compacted all rows into two files, which it cuts at 32 MiB. Leaves it stopped."""
     for number in range(12):
         client.plain(f"mkdir flush-{number}")
         restart(lab, 1)
         time.sleep(3)
         rows = eventually(lambda: files_of_rows(lab))
         # A start flushes a small third one.
-        if len(rows) in (2, 3) and rows[0].stat().st_size > 64 << 20 and all(path.stat().st_size < 1 << 20 for path in rows[2:]):
+        if len(rows) in (2, 3) and rows[0].stat().st_size > 32 << 20 and all(path.stat().st_size < 1 << 20 for path in rows[2:]):
             lab.server(1, "stop")
             return rows[1]
     pytest.skip("RocksDB has laid its files out otherwise")
@@ -193,9 +193,9 @@ def second_file_of_rows(lab, client):
 @pytest.mark.lab(settings=["sweep_every = '1h'"], seconds=200)
 def test_a_sweep_that_cannot_read_some_inodes_deletes_no_live_content(lab):
     """RocksDB 7.8's iterator can take a failure to read the first block of an .sst file for the end of its level. A sweep must
-    not then take the later inodes' content for dead. It takes a table that spans two files, which the inodes do from about a
-    million on."""
-    fill(lab.client("ann"), 5000)
+    not then take the later inodes' content for dead. It takes a table that spans two files, which the inodes do from about
+    half a million on."""
+    fill(lab.client("ann"), 2500)
     bob, dice = lab.client("bob"), random.Random(3)
     contents = [dice.randbytes(5000) for _ in range(50)]
     for number, content in enumerate(contents):
@@ -233,12 +233,12 @@ def test_a_folder_is_not_listed_short_when_a_block_of_the_store_is_damaged(lab):
     """With a flipped bit in the first block of an .sst file of names, `ls` shows every name or fails. `ahead backup` reads
     through the same scan."""
     ann = lab.client("ann")
-    folders = fill(ann, 3000)
+    folders = fill(ann, 1500)
     table = second_file_of_rows(lab, ann)
     letter, ino = first_key_of(table)
     assert letter == "n"
     folder = next(folder for folder in folders if (ann.mount / folder).stat().st_ino == ino)
-    assert fresh_client(lab).plain(f"ls {folder} | wc -l").output == "3000\n"
+    assert fresh_client(lab).plain(f"ls {folder} | wc -l").output == "1500\n"
     flip(table, 100)
     lab.server(1, "start")
     await_spare(lab.folder, 1)
@@ -246,7 +246,7 @@ def test_a_folder_is_not_listed_short_when_a_block_of_the_store_is_damaged(lab):
 
     listing = fresh_client(lab).plain(f"ls {folder}", status=None)
     names = len(listing.output.split())
-    assert listing.status != 0 or names == 3000
+    assert listing.status != 0 or names == 1500
 
 
 @pytest.mark.lab(servers=3, seconds=110)
