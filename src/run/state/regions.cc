@@ -1,5 +1,8 @@
 #include "run/state/regions.h"
 
+#include <sys/mman.h>
+#include <sys/stat.h>
+
 #include "fs/advisory_locks.h"
 #include "run/state/job.h"
 
@@ -8,6 +11,24 @@ namespace {
 
 // A process that has just been given a region gets time to make the access that it faulted at.
 constexpr Time kShortestGrant = 50 * kMicrosecond;
+
+// The file may end within the piece, and must not grow. The rest of its last page can be stored to
+// all the same, and only a mapping reaches that.
+void put_back(int fd, uint64_t offset, std::string_view bytes) {
+  struct stat status;
+  AHEAD_CHECK(sys(SYS_fstat, fd, &status) == 0);
+  const uint64_t size = status.st_size;
+  if (size <= offset) return;
+  const size_t within = std::min(bytes.size(), size - offset);
+  AHEAD_CHECK(sys(SYS_pwrite64, fd, bytes.data(), within, offset) == static_cast<long>(within));
+  const size_t used = size % kPage;
+  if (within == bytes.size() || used == 0) return;
+  const long page = sys(SYS_mmap, 0, kPage, PROT_WRITE, MAP_SHARED, fd, size - used);
+  AHEAD_CHECK(page > 0);
+  memcpy(reinterpret_cast<char*>(page) + used, bytes.data() + within,
+         std::min(bytes.size() - within, kPage - used));
+  sys(SYS_munmap, page, kPage);
+}
 
 }  // namespace
 
@@ -19,8 +40,7 @@ void remind(Process& process) {
 
 void RegionStep::cancel() {
   if (what == What::store) {
-    const int fd = region->description->kernel_fd;
-    AHEAD_CHECK(sys(SYS_pwrite64, fd, old_bytes, length, offset) == length);
+    put_back(region->description->kernel_fd, offset, {old_bytes, length});
     job().bulk.free(old_bytes, length);
   }
   if (what == What::wake) job().regions.remove(*waiter);
