@@ -38,7 +38,9 @@ class BatchCost {
     if (mutation.verb == Verb::lock) work_ += kMaxLocksPerFile / kItemsScannedPerWork;
     if (!mutation.changes_bytes()) return;
 
-    const uint64_t block_bytes = std::min(size, kBlockBytes) + height_for(size) * kIndexChunkBytes;
+    // An append guesses no size, so its file may have grown by any amount.
+    const uint64_t most = mutation.is_append() ? kMaxFileSize : size;
+    const uint64_t block_bytes = std::min(most, kBlockBytes) + height_for(most) * kIndexChunkBytes;
     if (mutation.verb != Verb::write) {
       content_bytes_ += 2 * block_bytes;  // one at each end of what it clears
       return;

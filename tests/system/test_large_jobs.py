@@ -85,17 +85,13 @@ def test_a_job_starts_under_a_long_tmpdir(lab, depth):
     assert lab.client("me").run("echo ok >$TMPDIR/file; cat $TMPDIR/file", env={"TMPDIR": folder}).output == "ok\n"
 
 
-@pytest.mark.known_bug("stress11", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("have_grown", [pytest.param(True, id="grown"), pytest.param(False, id="control")])
 def test_appending_to_logs_that_have_grown_meanwhile_does_not_meet_e2big(lab, have_grown):
     """P69: the stock client never meets E2BIG.
 
     A process of 300 MB appends a line to each of 8,000 logs, which a colleague has made grow to 64 KB while this client was
-    stopped. The servers refuse its batch ("was refused: Argument list too long", says --explain). It is rolled back, waits a
-    round trip for each write for 2 s, and then runs into the same again, so that one second's work takes minutes.
-
-    An append guesses no size, and BatchCost::add() reckons the bytes to hash from the stale size in the cache."""
+    stopped. An append guesses no size, so the size in the cache says nothing of how many bytes the servers must hash."""
     me, colleague = lab.client("me", rtt="60ms"), lab.client("colleague")
     me.run("for i in $(seq 8000); do echo first >$i; done")
     me.daemon("stop")
