@@ -152,28 +152,23 @@ def test_a_job_that_writes_to_an_old_group_keeps_the_access_lists_of_a_new_one(o
         assert (jobs[1].errors, seen_by_bob, ann.plain("getfacl -cn chip/spec").output) == ("", "v1\nv2\n", before)
 
 
-@pytest.mark.known_bug("upgrade4", controls=["control"])
 @needs_earlier
 @pytest.mark.parametrize("servers", ["old", "control"])
 def test_a_job_that_copies_access_lists_to_old_servers_ends(servers):
     """Promise (P70, P15; access-lists.md): a client that is upgraded before its servers works, and until they are, setting a
     list fails with EOPNOTSUPP. So it does on the mount.
 
-    Symptom: in a job, `cp -a` or `mv` of a folder with an access list to a volume whose group is still old never ends. It is
-    rolled back hundreds of times a second, and `--explain` says "inode N was refused: Invalid argument" with a new N each time.
-
-    Cause: the job guesses that the list will be taken. The refusal is remembered by the inode's number (refusal_key() in
-    run/state/records.h), but the rollback goes back to before the file was made, and the next try gives it another number.
-    wait_if_short_of_room() (run/runtime/vfs/mutate.cc) ends that circle only for EDQUOT, ENOSPC and writes
-    (supervisor/batches/blame.cc)."""
+    The job guesses that the list will be taken. The rollback goes back to before the file was made, and the next try gives it
+    another number."""
     with earlier_lab() as lab:
         if servers == "control":
             upgrade(lab, 1)
-        local("mkdir -p ip/rtl; for i in 1 2 3 4 5; do echo $i >ip/rtl/$i.v; done; setfacl -R -m u:1002:rX ip", lab.scratch)
+        local("mkdir -p ip/rtl; for i in {1..20}; do echo $i >ip/rtl/$i.v; done; setfacl -R -m u:1002:rX ip", lab.scratch)
         ann = lab.client("ann", rtt="20ms")
         ann.plain(f"cp -a {lab.scratch}/ip by-the-mount", status=None)
         job = ann.start(f"cp -a {lab.scratch}/ip by-a-job")
         assert ends_within(job, 40), today(f"status {ann.mount}").output
+        assert job.finish(None).stats["rollbacks"] < 40
         ann.plain("diff -r by-the-mount by-a-job")
 
 

@@ -75,8 +75,9 @@ void blame_refusal(const JournalStep& step, std::span<const JournalStep> earlier
       error == EINVAL)
     return;
   if (mutation.verb == Verb::lock) blame.stale_facts.push_back(key_of_locks(mutation.ino));
-  if ((mutation.verb == Verb::write && error != kWallIsChanging) || error == EDQUOT ||
-      error == ENOSPC)
+  // The rollback may make the file anew, with a number by which this refusal is not remembered.
+  const bool may_recur = mutation.verb == Verb::write || mutation.verb == Verb::set_xattrs;
+  if ((may_recur && error != kWallIsChanging) || error == EDQUOT || error == ENOSPC)
     job().writes_refused_until = read_clock() + kRefusalsLast;
   // The lock in its way may be one of this batch, which can still be undone.
   const auto locks_it = [&](const JournalStep& other) {
