@@ -3,11 +3,13 @@ import contextlib
 import os
 import signal
 import subprocess
+import threading
 import time
 
 import pytest
 from controls import trigger
 from harness import BIN, Job, eventually, local
+from operator_rig import ends_within
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it mounts file systems")
 
@@ -82,9 +84,11 @@ def two_clients(lab):
 def look_after(event, mine, colleague, path):
     """One `stat` of that path, just after a colleague has let the group write to `project`."""
     os.stat(mine.mount / path)
+    mine.link("--cut")  # so that no news of the change comes first
     if event == "chmod":
         os.chmod(colleague.mount / "project", 0o775)
-    os.stat(mine.mount / path)
+    healer = threading.Timer(2, mine.link, ["--heal"])
+    healer.start(), os.stat(mine.mount / path), healer.join()
 
 
 @pytest.mark.known_bug("libs1", controls=["control"])
@@ -131,12 +135,14 @@ def test_getcwd_does_not_fail_meanwhile(lab, event):
     """And until the kernel's second walk has ended, `getcwd` gives ENOENT to everybody who works in that folder."""
     mine, colleague = two_clients(lab)
     asker = mine.start_plain(
-        """perl -e '$| = 1; print "ready\\n"; for (1 .. 400) {
-        $failed++ if syscall(79, $path = chr(0) x 999, 999) < 0; select undef, undef, undef, 0.01 } print $failed + 0'""",
+        """perl -e '$| = 1; print "ready\\n"; until (select $input = chr(1), undef, undef, 0.01) {
+        $failed++ if syscall(79, $path = chr(0) x 999, 999) < 0 } print $failed + 0'""",
         cwd="project/top/build",
+        stdin=subprocess.PIPE,
     )
     asker.read_line()
     look_after(event, mine, colleague, "project/top/build")
+    asker.tell()
     assert asker.finish().output == "0"
 
 
@@ -151,15 +157,15 @@ def test_a_path_through_a_mount_inside_the_share_is_never_stale(lab, folder):
 
     call_goes_on() leaves the guesses about `a` and `inner` open, since another name follows. But the kernel crosses to the other
     file system, and sends no further request that could confirm them."""
-    mine, colleague = lab.client("mine", "1s"), lab.client("colleague")
+    mine, colleague = lab.client("mine", "300ms"), lab.client("colleague")
     colleague.plain("mkdir -p a/inner; touch a/inner/file")
     inner = mine.mount / "a/inner"
     mount = f"mount -t tmpfs none {inner}; touch {inner}/file;" if folder == "mounted_on" else ""
-    holder = lab.adopt(
-        Job(f"exec unshare --mount --propagation private sh -ec '{mount} echo ready; exec sleep 100'", lab.scratch)
-    )
-    assert holder.read_line() == "ready\n", holder.errors
-    path = f"/proc/{holder.process.pid}/root{inner}/file"
-    os.stat(path)
+    look = f"test -e {inner}/file && echo found || echo gone"
+    asker = lab.adopt(Job(f"exec unshare --mount --propagation private sh -ec '{mount} {look}; read _; {look}'", lab.scratch,
+                          stdin=subprocess.PIPE))
+    assert asker.read_line() == "found\n", asker.errors
+    mine.link("--cut")  # so that no news of the move comes first
     os.rename(colleague.mount / "a", colleague.mount / "b")
-    assert not os.path.exists(path)
+    asker.tell(), ends_within(asker, 5), mine.link("--heal")
+    assert asker.finish().output == "gone\n"
