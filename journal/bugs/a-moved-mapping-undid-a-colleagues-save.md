@@ -7,10 +7,15 @@ Found by: a tester of recorded histories under faults
 The old bytes came back on the servers, and the job ended with 0. The window lasts as long as the new daemon takes to fetch the pages. The test deletes the cache to be sure of that fetch, but one run without the deletion lost the write too.
 It takes no race if the colleague writes while the daemon is down and puts the file's time back.
 
-**Cause.** Read, not confirmed by a patch. `move()` in `src/run/runtime/mm/dead_mount.cc` takes the file's status before `copy_stores()` reads the new pages, and that compares only the modification time.
-Both content versions that it compares are from before the restart, so a clean, stale page passes for stores, and is copied.
+**Cause.** `move()` in `src/run/runtime/mm/dead_mount.cc` took the file's status before `copy_stores()` read the new pages, and that compared only the modification time.
+Both content versions that it compared were from before the restart, so a clean, stale page passed for stores, and was copied.
+By reading, the copying also compared every page anew, so it would have undone a write that came after the check.
 
-**Fix.** None yet. Ask the servers for the content version after the new pages have been read, and copy only if it is still the old one. Until then, copy no clean page.
+**Fix.** The job first notes which pages differ, and then asks for the file's times, the change time included, which nobody can put back. It copies only the noted pages.
+If the file has changed and one of them still differs, the job ends. The mount does not tell the content version, so the change time stands for it.
+
+**Cost.** Such a job now [ends with 125](a-restart-ends-some-writable-mappers.md), though it has no stores. By reading, so does one that has unsaved stores if only the file's mode or links change during the restart.
+A page with stores is still saved whole, as on the mount.
 
 **Test.** `test_a_mapper_that_never_stored_undoes_no_save_of_a_colleague`, in
 `tests/system/test_shared_files_across_restarts.py`.

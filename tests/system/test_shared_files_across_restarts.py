@@ -18,7 +18,6 @@ def catch_next_call(client, job, ending):
     client.daemon("resume") if ending == "control" else restart_daemon(client, ending)
 
 
-@pytest.mark.known_bug("rerec1", controls=("control",))
 @pytest.mark.parametrize("case", ["during-the-move", "time-kept", "control"])
 def test_a_mapper_that_never_stored_undoes_no_save_of_a_colleague(lab, case):
     """P10, P12: the job only reads. Whether it outlasts the restart is not judged here."""

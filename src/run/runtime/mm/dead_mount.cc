@@ -83,31 +83,51 @@ bool has_clean_pages(const Mapping& mapping) {
   return false;
 }
 
+// By the change time too, which nobody can put back.
+bool is_still_as(const Inode& known, long file) {
+  struct statx now {};
+  if (sys(SYS_statx, file, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &now) < 0)
+    return false;
+  return to_time(timespec{now.stx_mtime.tv_sec, now.stx_mtime.tv_nsec}) == known.mtime &&
+         to_time(timespec{now.stx_ctime.tv_sec, now.stx_ctime.tv_nsec}) == known.ctime;
+}
+
 // A page that differs from the file has either stores or stale bytes. It is known to be stores if
 // nobody has changed the file since the old daemon's cache last showed it, and either the page is
 // dirty, or that was still the content that was mapped.
-void copy_stores(const Mapping& mapping, char* fresh, const struct stat& file) {
-  const size_t size = whole_pages(file.st_size);
+void copy_stores(const Mapping& mapping, char* fresh, long file, size_t size) {
   const size_t length = std::min(mapping.length, size - std::min<size_t>(size, mapping.offset));
   const auto differs = [&](size_t at) {
     return memcmp(mapping.start + at, fresh + at, kPage) != 0;
   };
   if (sys(SYS_mprotect, mapping.start, mapping.length, PROT_READ) < 0) die(kStoresLost);
-  bool any_differs = false;
-  for_each_resident_page(mapping, length, [&](size_t at) { any_differs |= differs(at); });
-  if (!any_differs) return;
+  // Only pages that differed before the file was judged are copied: a colleague's later write can
+  // make any other differ.
+  const long room = sys(SYS_mmap, 0, mapping.length / kPage, PROT_READ | PROT_WRITE,
+                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (room < 0) die(kStoresLost);
+  const std::span differed(reinterpret_cast<bool*>(room), mapping.length / kPage);
+  bool any_differed = false;
   for_each_resident_page(mapping, length, [&](size_t at) {
-    if (!differs(at)) sys(SYS_madvise, mapping.start + at, kPage, MADV_DONTNEED);
+    if (differs(at))
+      any_differed = differed[at / kPage] = true;
+    else
+      sys(SYS_madvise, mapping.start + at, kPage, MADV_DONTNEED);
   });
   Inode known;
-  if (!program().cache.find_inode(mapping.ino, known) ||
-      to_time(job().settings.status_of(known).st_mtim) != to_time(file.st_mtim) ||
-      (known.content_version != mapping.validated.version && has_clean_pages(mapping)))
-    die(kStoresLost);
-  // A sibling may still be storing to the page, and copying it too.
+  const bool are_stores =
+      any_differed && program().cache.find_inode(mapping.ino, known) &&
+      (known.content_version == mapping.validated.version || !has_clean_pages(mapping)) &&
+      is_still_as(known, file);
+  // A sibling may still be storing to the page, and copying it too. That changes the file, but
+  // leaves nothing to copy.
   for_each_resident_page(mapping, length, [&](size_t at) {
-    while (differs(at)) memcpy(fresh + at, mapping.start + at, kPage);
+    while (differed[at / kPage] && differs(at)) {
+      if (!are_stores) die(kStoresLost);
+      memcpy(fresh + at, mapping.start + at, kPage);
+    }
   });
+  sys(SYS_munmap, room, differed.size());
 }
 
 void move(const Mapping& mapping) {
@@ -125,7 +145,8 @@ void move(const Mapping& mapping) {
       sys(SYS_mmap, 0, mapping.length, mapping.was_writable ? PROT_READ | PROT_WRITE : PROT_READ,
           MAP_SHARED, file.get(), mapping.offset);
   if (fresh < 0) die(kCannotMap);
-  if (mapping.was_writable) copy_stores(mapping, reinterpret_cast<char*>(fresh), status);
+  if (mapping.was_writable)
+    copy_stores(mapping, reinterpret_cast<char*>(fresh), file.get(), whole_pages(status.st_size));
   if (sys(SYS_mprotect, fresh, mapping.length, mapping.protection) < 0 ||
       sys(SYS_mremap, fresh, mapping.length, mapping.length, MREMAP_MAYMOVE | MREMAP_FIXED,
           mapping.start) < 0)
