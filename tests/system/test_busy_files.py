@@ -1,18 +1,19 @@
 """Jobs that change files which colleagues keep changing."""
-import contextlib
-import subprocess
 import time
 
 import pytest
 from harness import PYTHON
 from harness.access_lists import packed
+from harness.stale import proc_file, processes
+from replica_rig import within
+from operator_rig import ends_within
 from restart_rig import restart_daemon
 
 PUBLISH = """i=0; until [[ -e {stop} ]]; do echo $((++i)) >new.{name}; mv -f new.{name} latest; ((i != 10)) || echo going; done"""
 
 
 @pytest.mark.known_bug("outage7", controls=["control"])
-@pytest.mark.lab(leases=False)
+@pytest.mark.lab(leases=False, seconds=900)
 @pytest.mark.parametrize("fault", ["outage", "kill", "control"])
 def test_a_job_that_replaces_a_name_that_a_colleague_replaces_too_waits_out_a_fault(lab, fault):
     """P187, P186. The job's own `mv` fails with EIO once an outage outlasts the client's `patience`, or with ECONNABORTED if
@@ -25,7 +26,7 @@ def test_a_job_that_replaces_a_name_that_a_colleague_replaces_too_waits_out_a_fa
         ":" if fault == "control" else f"until [[ -e {stop} ]]; do echo c >c; mv c status; sleep 0.01; done"
     )
     job = office.start(f"until [[ -e {stop} ]]; do echo o >o; mv o status; sleep 0.01; done")
-    for turn in range({"outage": 14, "kill": 25, "control": 2}[fault]):
+    for turn in range({"outage": 80, "kill": 80, "control": 2}[fault]):
         time.sleep(2 + turn % 7 / 10)  # the fault must find it in that call, and the name contended
         if job.process.poll() is not None:
             break
@@ -33,7 +34,12 @@ def test_a_job_that_replaces_a_name_that_a_colleague_replaces_too_waits_out_a_fa
     stop.touch(), colleague.finish(), job.finish()
 
 
+def waits_for_the_mount(job):
+    return any("request_wait_answer" in proc_file(pid, "wchan") for pid in processes(job))
+
+
 @pytest.mark.known_bug("record1", controls=["control", "control-outage"])
+@pytest.mark.lab(seconds=900)
 @pytest.mark.parametrize("fault, colleague", [("restart", True), ("outage", True), ("restart", False), ("outage", False)],
                          ids=["restart", "outage", "control", "control-outage"])
 def test_a_job_that_changes_a_busy_file_outlasts_restarts_and_outages(lab, fault, colleague):
@@ -53,8 +59,10 @@ def test_a_job_that_changes_a_busy_file_outlasts_restarts_and_outages(lab, fault
         centre.start_plain(PUBLISH.format(stop=stop, name="centre"))
     job = office.start(PUBLISH.format(stop=stop, name="office").replace("; done", "; sleep 0.01; done"))
     assert job.read_line() == "going\n"
-    for turn in range(8):
-        time.sleep(1.5 + turn / 50)
+    for turn in range(80 if colleague else 8):  # until the fault finds it in that call
+        time.sleep(1.5 + turn % 8 / 50)
+        if colleague:
+            within(10, lambda: job.process.poll() is not None or waits_for_the_mount(job))
         if job.process.poll() is not None:
             break
         if fault == "restart":
@@ -65,17 +73,20 @@ def test_a_job_that_changes_a_busy_file_outlasts_restarts_and_outages(lab, fault
     job.finish()
 
 
-def finishes_beside(centre, busy_work, start, seconds=20):
-    """Whether what start() starts has ended within that time, while a colleague keeps doing `busy_work`. It must end once they
-    stop."""
+def always_finishes_beside(centre, busy_work, start, turns):
+    """Whether what start(turn) starts ends within 20 s each time, while a colleague keeps doing `busy_work`. It must end once
+    they stop. One turn may slip through while the colleague is held up for a round trip, so there are several."""
     stop = centre.lab.scratch / "stop"
-    colleague = centre.start_plain(f"echo going; until [[ -e {stop} ]]; do {busy_work}; done")
+    colleague = centre.start_plain(f"{busy_work}; echo going; until [[ -e {stop} ]]; do {busy_work}; done")
     colleague.read_line()
-    work = start()
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        work.process.wait(seconds)
-    has_finished = work.process.poll() is not None
-    stop.touch(), colleague.finish(), work.finish()
+    works = []
+    for turn in range(turns):
+        works.append(start(turn))
+        if not (has_finished := ends_within(works[-1], 20)):
+            break
+    stop.touch()
+    for work in (colleague, *works):
+        work.finish()
     return has_finished
 
 
@@ -98,9 +109,9 @@ def test_a_job_makes_a_file_or_takes_a_lock_while_colleagues_keep_setting_a_mode
     same takes a few seconds. Cause: create_shared() in run/runtime/syscalls/open.cc and try_on_share() in locks.cc call
     mutate() with `insist`, which guesses the access version even once that is contended. Only a truncation is spared that
     (`just_asked` in run/runtime/vfs/mutate.cc)."""
-    office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
+    office, centre = lab.client("office", rtt="300ms"), lab.client("centre")
     centre.plain("mkdir -m777 results; touch lock")
-    assert finishes_beside(centre, busy_work, lambda: office.start(f"for i in $(seq 12); do {script}; done", *flags))
+    assert always_finishes_beside(centre, busy_work, lambda turn: office.start(f"i={turn}; {script}", *flags), turns=12)
 
 
 @pytest.mark.known_bug("record7", controls=["control"])
@@ -121,8 +132,11 @@ def test_an_attribute_or_a_list_is_set_while_colleagues_keep_setting_the_mode(la
     attributes more often than about once in three round trips. Cause: put() and put_list() in client/fuse/xattrs.cc fetch,
     change and send all of it behind a guess of the access version, and start again without end. A job leaves a contended one to
     that same loop. put_blindly() there needs no guess."""
-    office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
+    office, centre = lab.client("office", rtt="300ms"), lab.client("centre")
     centre.plain("touch file")
-    value = b"1" if name == "user.tag" else packed("u::rw,u:4201:r,g::r,m::r,o::r")
-    script = f"""{PYTHON} -c 'import os; [os.setxattr("file", "{name}", bytes.fromhex("{value.hex()}")) for _ in range(3)]'"""
-    assert finishes_beside(centre, busy_work, lambda: (office.start if in_job else office.start_plain)(script))
+
+    def start(turn):
+        value = b"%d" % turn if name == "user.tag" else packed(f"u::rw,u:{4201 + turn}:r,g::r,m::r,o::r")
+        script = f"""{PYTHON} -c 'import os; os.setxattr("file", "{name}", bytes.fromhex("{value.hex()}"))'"""
+        return (office.start if in_job else office.start_plain)(script)
+    assert always_finishes_beside(centre, busy_work, start, turns=12)

@@ -146,7 +146,7 @@ print("ready", flush=True)'"""
 
 
 @pytest.mark.known_bug("deps3", controls=["control"])
-@pytest.mark.lab(servers=2, groups=2, leases=False, seconds=80)
+@pytest.mark.lab(servers=2, groups=2, leases=False, seconds=400)
 @pytest.mark.parametrize("key", ["signal", "control"])
 def test_a_signal_to_a_move_that_is_being_let_go_hangs_nobody(lab, key):
     """P75, P46, P15: a group that is down stops only what touches its volumes, a fatal signal ends a wait, and nothing hangs
@@ -154,23 +154,27 @@ def test_a_signal_to_a_move_that_is_being_let_go_hangs_nobody(lab, key):
 
     A move between folders waits for a group that is down, and keeps a move in a healthy one waiting. The daemon looks through
     /proc to see whether to let the first go. If that one gets its first signal during the look, both hang. `kill -9` ends
-    neither, nor does the group's return. Run it without -n: another daemon's look would upset the timing.
+    neither, nor does the group's return. The signal may miss the look, so it is tried again and again.
 
     libfuse calls an interrupt's callback under the request's lock, and ours takes Interrupts::mutex_. Interrupts::watch() holds
     that while Request::try_to_abandon() calls fuse_req_interrupt_func(), which takes the request's lock."""
     lab.volume("create", "far", group=2)
     ann = lab.client("ann")
-    ann.plain("for top in . far; do mkdir $top/a $top/b; touch $top/a/file; done")
     crowd = lab.adopt(Job(CROWD.format(python=PYTHON), lab.scratch))  # a workstation's threads
-    far, near = (ann.start_plain(MOVE.format(python=PYTHON), cwd=top, stdin=subprocess.PIPE) for top in ("far", "."))
-    crowd.read_line(), far.read_line(), near.read_line()
+    crowd.read_line()
     looks = LIBC.inotify_init1(os.O_CLOEXEC)
     LIBC.inotify_add_watch(looks, f"/proc/{crowd.process.pid}/task/{crowd.process.pid}/wchan".encode(), 0x20)
 
     def await_look():
         assert select.select([looks], [], [], 30)[0] and os.read(looks, 4096)
-    try:
+
+    def try_once():
+        ann.plain("for top in . far; do mkdir -p $top/a $top/b; touch $top/a/file; rm -f $top/b/file; done")
+        far, near = (ann.start_plain(MOVE.format(python=PYTHON), cwd=top, stdin=subprocess.PIPE) for top in ("far", "."))
+        far.read_line(), near.read_line()
         lab.server(2, "kill")
+        if select.select([looks], [], [], 0)[0]:
+            os.read(looks, 4096)
         far.tell()
         await_look(), time.sleep(0.5), near.tell(), await_look()
         if key == "signal":
@@ -183,5 +187,8 @@ def test_a_signal_to_a_move_that_is_being_let_go_hangs_nobody(lab, key):
             far.kill(), near.kill(), time.sleep(5)
             pytest.fail(f"they hang. Have they ended after the group's return and `kill -9`? {ended()}")
         near.finish()
+    try:
+        for _ in range(12 if key == "signal" else 1):
+            try_once(), lab.server(2, "start")
     finally:
         os.close(looks), ann.daemon("kill")

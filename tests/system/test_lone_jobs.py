@@ -7,11 +7,13 @@ import pytest
 from controls import trigger
 from harness import eventually, local
 from harness.stale import await_rest
+from replica_rig import within
+from operator_rig import ends_within
 from test_ended_jobs import has_no_batches
 
 
 @pytest.mark.known_bug("stress6", controls=["control"])
-@pytest.mark.lab(leases=True)
+@pytest.mark.lab(leases=True, seconds=600)
 @pytest.mark.parametrize("is_listed", [pytest.param(True, id="listed"), pytest.param(False, id="control")])
 def test_a_look_every_few_seconds_does_not_roll_back_an_upload_over_a_narrow_link(lab, is_listed):
     """P5: a wrong guess undoes nothing else. The known issues excuse only a colleague who polls "without a pause".
@@ -24,17 +26,18 @@ def test_a_look_every_few_seconds_does_not_roll_back_an_upload_over_a_narrow_lin
     kTriesWhileLate (run/supervisor/batches/dates.cc) always runs out, each try sends all the content again, and the pause of 16
     round trips in stop_dating() is over before the next batch has gone."""
     colleague = lab.client("colleague")
-    local("head -c 7000000 /dev/urandom >result", lab.scratch)
     me = lab.client("me", rtt="80ms", mbit=4)
     time.sleep(1)
-    job = me.start(f"cp {lab.scratch}/result .")
-    for _ in range(36):
-        if job.process.poll() is not None:
-            break
-        time.sleep(3)
-        if is_listed:
-            os.listdir(colleague.mount)
-    assert job.finish(timeout=5).stats["rollbacks"] == 0, f"{me.wire_bytes()[0]} bytes sent"
+    # A try gets through if it happens to fit between two looks, so they come closer after the first copy.
+    for pause in (3, *[1] * 8) if is_listed else (3,):
+        local("head -c 7000000 /dev/urandom >result", lab.scratch)
+        job = me.start(f"cp {lab.scratch}/result result.$$")
+        for _ in range(108 // pause):
+            if ends_within(job, pause):
+                break
+            if is_listed:
+                os.listdir(colleague.mount)
+        assert job.finish(timeout=5).stats["rollbacks"] == 0, f"{me.wire_bytes()[0]} bytes sent, with a look every {pause} s"
 
 
 @pytest.mark.known_bug("known22", controls=["control"])
@@ -66,8 +69,11 @@ def test_tmpdir_stays_if_a_farm_job_may_have_inherited_it(lab, case):
     supervisor knows of that: the other two callers of clean_up() (wire/local/redo_replay.cc, run/supervisor/start/front.cc)
     keep nothing."""
     office = lab.client("office")
-    job = office.start("echo $TMPDIR >environment; echo ready; read", stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
-    job.read_line()
-    job.tell() if case == "control" else job.kill()
-    job.finish(None), time.sleep(3)
-    office.plain("TMPDIR=$(cat environment) mktemp")
+    for _ in range(1 if case == "control" else 12):  # a kill does not always cost the folder
+        job = office.start("echo $TMPDIR >environment; echo ready; read", stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+        job.read_line()
+        job.tell() if case == "control" else job.kill()
+        job.finish(None)
+        folder = office.plain("cat environment").output.strip()
+        within(5, lambda: not os.path.exists(folder))
+        office.plain("TMPDIR=$(cat environment) mktemp")
