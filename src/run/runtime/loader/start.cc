@@ -1,5 +1,7 @@
 // Where the runtime starts, in place of every program of a job.
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
 
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/relay.h"
@@ -11,6 +13,7 @@
 #include "run/runtime/loader/plain_program.h"
 #include "run/runtime/loader/restart.h"
 #include "run/runtime/syscalls/table.h"
+#include "run/state/witness.h"
 
 extern "C" const char __executable_start[];
 
@@ -38,7 +41,23 @@ bool attach_to_cache(Program& mine) {
   return index >= 0;
 }
 
+// The kernel signals a group's newest member first, so the copy is there before the question.
+[[noreturn]] void bear_witness() {
+  sys(SYS_prctl, PR_SET_NAME, kWitnessName);
+  for (signalfd_siginfo theirs{}; sys(SYS_read, 0, &theirs, sizeof theirs) == sizeof theirs;) {
+    const uint64_t set = uint64_t{1} << (theirs.ssi_signo - 1);
+    siginfo_t ours{};
+    const timespec at_once{};
+    const bool has_copy = sys(SYS_rt_sigtimedwait, &set, &ours, &at_once, sizeof set) > 0 &&
+                          ours.si_pid == static_cast<pid_t>(theirs.ssi_pid);
+    sys(SYS_write, 0, &has_copy, sizeof has_copy);
+  }
+  sys(SYS_exit_group, 0);
+  __builtin_unreachable();
+}
+
 [[noreturn]] void run_alone(const InitialStack& stack) {
+  if (stack.top[0] == 2 && std::string_view(stack.arguments[1]) == kWitnessOption) bear_witness();
   if (stack.top[0] == 2 && std::string_view(stack.arguments[1]) == kLauncherOption)
     launch_plain_program();
   if (stack.top[0] == 2 && std::string_view(stack.arguments[1]) == kRelayOption) run_relay();

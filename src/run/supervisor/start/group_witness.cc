@@ -1,36 +1,23 @@
 #include "run/supervisor/start/group_witness.h"
 
 #include <poll.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <csignal>
-#include <cstring>
+#include "base/program.h"
+#include "run/state/witness.h"
 
 namespace ahead::run {
 namespace {
 
-// The kernel signals a group's newest member first, so the copy is there before the question.
-[[noreturn]] void bear_witness(int line) {
-  // `pkill ahead` and `pkill -f "ahead run"` miss the command, so they must miss us too.
-  ::prctl(PR_SET_NAME, "group-witness");
-  if (const auto words = read_file("/proc/self/cmdline"))
-    std::memset(program_invocation_name, 0, words->size());
+// `pkill ahead` and `pidof /usr/bin/ahead` miss the command, so they must miss the witness too.
+[[noreturn]] void become_witness(int line) {
+  const std::string program = sibling_program("ahead-runtime");
   ::dup2(line, STDIN_FILENO);
   ::close_range(STDIN_FILENO + 1, ~0U, 0);
   std::ignore = ::chdir("/");
-  for (signalfd_siginfo theirs; ::read(STDIN_FILENO, &theirs, sizeof theirs) == sizeof theirs;) {
-    sigset_t set;
-    sigemptyset(&set);
-    sigaddset(&set, static_cast<int>(theirs.ssi_signo));
-    siginfo_t ours;
-    const timespec at_once{};
-    const bool has_copy = ::sigtimedwait(&set, &ours, &at_once) > 0 &&
-                          ours.si_pid == static_cast<pid_t>(theirs.ssi_pid);
-    ::send(STDIN_FILENO, &has_copy, sizeof has_copy, MSG_NOSIGNAL);
-  }
+  ::execl(program.c_str(), kWitnessName, kWitnessOption, nullptr);
   ::_exit(0);
 }
 
@@ -43,7 +30,7 @@ GroupWitness::GroupWitness() {
   // It is a grandchild, so the command or the supervisor stays our only child. In a new pid
   // namespace the command would adopt it, so there is none.
   const pid_t child = ::fork();
-  if (child == 0 && ::getppid() != 0 && ::fork() == 0) bear_witness(theirs.get());
+  if (child == 0 && ::getppid() != 0 && ::fork() == 0) become_witness(theirs.get());
   if (child == 0) ::_exit(0);
   if (child > 0 && ::waitpid(child, nullptr, 0) == child) line_ = std::move(ours);
 }
