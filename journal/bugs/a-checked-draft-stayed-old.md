@@ -7,11 +7,19 @@ Found by: a tester of the fixes to a job's output, signals and times
 source was older than the object, and `make` never built again. So it was after `test -s draft`, a `cat` of any file written later, or 256
 later files. 0.3.0 does not have this bug.
 
-**Cause.** From reading the code: `UnseenTimes` in `runtime/vfs/late_times.cc` takes any `stat` or `fstat` for a look at the time, and stops
-there or at its cap. `kCarriesTime` on the rename turns the sequencer's own touch off all the same.
+**Cause.** `UnseenTimes` in `runtime/vfs/late_times.cc` takes any `stat` or `fstat` for a look at the time, and stops there or at its cap.
+`kCarriesTime` on the rename turned the sequencer's own touch off all the same.
 
-**Fix.** None yet. Where a time cannot be carried, make the rename a guess that it is not late. If it is, and the look is unconfirmed, roll
-back to the look and carry the times before it. If the look is confirmed, the two halves of P32 conflict: restamping a delayed write whose
-time is looked at, or keeping the look in the rename's batch, would avoid that.
+**Fix.** A job that cannot carry a file's time leaves that flag off, so the sequencer touches the file if the rename is late, as in 0.3.0.
+It does so only if all that was written after the draft is new files that have not been renamed, or the touch could hide an edit.
+
+**Tried and rejected.** On paper: making the rename a guess that it is not late fails once the look is confirmed. Restamping a delayed write
+whose time is looked at misses the look at a later file, and the cap.
+
+**Remains.** By reading: a checked draft still keeps its time if an older file, even a log, was written between it and its rename, or a later
+draft was renamed first. The two halves of P32 conflict there. A source that was removed and made anew counts as a new file.
+
+**Cost.** As in 0.3.0, a program that has looked at such a draft sees its time move at a late rename, past those of the new files. The rename
+walks the unconfirmed writes since the draft's; that was not timed.
 
 **Test.** `test_a_draft_that_is_checked_and_renamed_late_is_newer_than_what_was_built_meanwhile`.

@@ -15,7 +15,6 @@ CHECKS = {"cmp": "! cmp -s draft ../source", "size": "test -s draft", "a later l
           "many files": "for i in {1..300}; do echo >part$i; done", "control": "true"}
 
 
-@pytest.mark.known_bug("reout1", controls=("control",))
 @pytest.mark.parametrize("check", CHECKS)
 def test_a_draft_that_is_checked_and_renamed_late_is_newer_than_what_was_built_meanwhile(lab, check):
     """P32. Generators compare their draft with the old file before they rename it."""
@@ -28,7 +27,6 @@ def test_a_draft_that_is_checked_and_renamed_late_is_newer_than_what_was_built_m
     assert centre.run("make -s; cat source object").output == "new\nnew\n"
 
 
-@pytest.mark.known_bug("reout2", controls=("control",))
 @pytest.mark.parametrize("name", [AHEAD, "ahead"], ids=["by its path", "control"])
 def test_a_signal_to_all_that_pidof_finds_reaches_the_command(lab, name):
     """P25, P31. Given a path, `pidof` and its like go by the executable."""

@@ -94,6 +94,20 @@ class UnseenTimes {
   size_t count_ = 0;
 };
 
+// Whether the process's past has written this file, and since then only made new ones, which it has
+// not renamed. Then a later time hides no edit of what the file was made from.
+bool is_last_edit(const Overlay::Node& file) REQUIRES_JOB_LOCK {
+  bool is_last = false;
+  Position oldest = job().journal.tail();
+  for_each_timed_change([&](const Change& change, Overlay::Node& node) REQUIRES_JOB_LOCK {
+    if (oldest < change.at) return false;
+    is_last = &node == &file;
+    oldest = std::min(oldest, node.created_at);
+    return !is_last && node.now.mtime == node.now.ctime;
+  });
+  return is_last;
+}
+
 }  // namespace
 
 long guess_no_restamp() {
@@ -114,7 +128,7 @@ long guess_no_restamp() {
   return result;
 }
 
-void carry_published_times(Ino folder, std::string_view name) {
+void carry_published_times(Change& naming, Ino folder, std::string_view name) {
   const Overlay::Name* made = job().overlay.find(folder, name);
   const Overlay::Node* node = made ? job().overlay.find(made->leads_to) : nullptr;
   // The sequencer sees to the changes that a file has had in the batch that names it.
@@ -122,7 +136,10 @@ void carry_published_times(Ino folder, std::string_view name) {
   if (node && node->now.is_symlink()) node = job().overlay.find(target_of(*node, folder));
   if (!node || !node->has_new_time() || (node->now.is_folder() && node->names.empty())) return;
   UnseenTimes unseen(node->now.ino);
-  unseen.carry(unseen.count_through(node), volume_of(folder));
+  const size_t count = unseen.count_through(node);
+  if (count == 0 && node->now.is_file() && is_last_edit(*node))
+    naming.mutation.flags &= ~Mutation::kCarriesTime;
+  unseen.carry(count, volume_of(folder));
 }
 
 }  // namespace ahead::run

@@ -14,7 +14,8 @@ long guess_no_restamp() REQUIRES_JOB_LOCK;
 // name. If that turns out late, the files that it publishes must be newer than what colleagues
 // have built meanwhile, though an earlier batch has saved their writes. So each gets a
 // Mutation::kCarriesTime, as do the files that were written after them, in their order. A time that
-// has been seen stays, and so do all before it. Needs Process::may_guess().
-void carry_published_times(Ino folder, std::string_view name) REQUIRES_JOB_LOCK;
+// has been seen stays, and so do all before it, except that a file which no edit has followed is
+// left for the sequencer to touch. Needs Process::may_guess().
+void carry_published_times(Change& naming, Ino folder, std::string_view name) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -215,8 +215,8 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
       if (job().overlay.is_mapped(touch.ino)) job().has_output_on_share = true;
     }
     if (group && job().settings.user.may_choose_group(*group)) give_to_group(mutation, *group);
-    if (planned.sets_name) carry_published_times(mutation.folder, mutation.name);
-    if (planned.sets_to_name) carry_published_times(mutation.to_folder, mutation.to_name);
+    if (planned.sets_name) carry_published_times(change, mutation.folder, mutation.name);
+    if (planned.sets_to_name) carry_published_times(change, mutation.to_folder, mutation.to_name);
     actor().depend_through(job().journal.tail());
     return 0;
   });
