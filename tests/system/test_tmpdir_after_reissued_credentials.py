@@ -14,7 +14,6 @@ from test_shared_host import ALICE, BOB, Login
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
 
 
-@pytest.mark.known_bug("remnt7", controls=("control",))
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("users", [pytest.param(BOB, id="dropped user"), pytest.param(ALICE, id="control")])
 def test_a_file_that_was_moved_to_tmpdir_outlasts_the_hosts_right_to_act_for_its_user(lab, parent, users):  # noqa: F811

@@ -68,8 +68,11 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   const uint64_t id = request.id;
   const Request::Question& question = request.question;
   if (const auto* test = std::get_if<TestLock>(&question)) return test_lock(caller, id, *test);
-  if (const auto* order = std::get_if<FenceStream>(&question))
-    return {.id = id, .applied = sessions_.fence(caller, order->stream)};
+  if (const auto* order = std::get_if<FenceStream>(&question)) {
+    const std::optional<uint64_t> applied = sessions_.fence(caller, order->stream);
+    if (!applied) return {.id = id, .error = EACCES};
+    return {.id = id, .applied = *applied};
+  }
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
   if (const auto* report = std::get_if<ReportReads>(&question))
     return note_reads(caller, id, *report);

@@ -81,12 +81,13 @@ bool Sessions::end_stream(const Caller& caller, StreamId stream) {
   return !row || row->uid != caller.user.uid || retire(stream, Fate::erased, budget);
 }
 
-uint64_t Sessions::fence(const Caller& caller, StreamId stream) {
+std::optional<uint64_t> Sessions::fence(const Caller& caller, StreamId stream) {
   const StreamRow* const found = state_.find(stream_key(stream));
+  if (found && found->uid != caller.user.uid) return std::nullopt;
   // Its first batch may still be on its way, over a connection that is dead by now.
   const bool is_new = !found && may_add_stream(caller) &&
                       is_leased_to(state_, static_cast<uint64_t>(stream), caller.user.uid);
-  if (!is_new && (!found || found->uid != caller.user.uid)) return 0;
+  if (!is_new && !found) return 0;
   std::optional<StreamRow>& row = state_.change(stream_key(stream));
   if (is_new) row = StreamRow{caller.user.uid, caller.session}, add_stream(caller, stream);
   row->fenced = true;

@@ -87,8 +87,9 @@ class Sessions {
   // Frees the stream's locks and erases its row. The rows of its locks may be more than one log
   // entry can hold, so this does a bounded part, and returns false if it must be called again.
   [[nodiscard]] bool end_stream(const Caller& caller, StreamId stream);
-  // Gives StreamRow::applied, which is final from now on. 0 if the stream is not this user's.
-  uint64_t fence(const Caller& caller, StreamId stream);
+  // Gives StreamRow::applied, which is final from now on. Nothing if the row is another user's,
+  // since 0 would say that the stream has saved nothing.
+  std::optional<uint64_t> fence(const Caller& caller, StreamId stream);
   // Fences a stream that holds a lock on the file, if a folder above it now shuts its user out. Or
   // somebody who has left a project could keep its database locked for as long as they liked.
   void fence_if_shut_out(Ino file, StreamId stream);
