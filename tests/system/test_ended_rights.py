@@ -1,6 +1,7 @@
 """Rights end when their grant does."""
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -100,9 +101,10 @@ def test_a_local_user_of_a_shared_host_loses_a_group_that_they_have_left(lab, ro
         (lab.scratch / "group").write_text("root:x:0:\nann:x:4201:\nteam:x:4300:\n")
         if restarts:
             host.daemon("stop"), host.daemon("start")
-        eventually(lambda: "Permission denied" in log_in("cat team/old").errors)
+        time.sleep(4)  # the limit, with no call that could prompt the host
         root.plain("echo secret >team/new")
         assert log_in("id -G; cat team/new").output == "4201\n"
+        assert "Permission denied" in log_in("cat team/old").errors
     finally:
         host.daemon("stop")
         lab.launcher = []
