@@ -18,7 +18,7 @@ else under new ones gets a new client. The old one is given the new identity's p
 client was ruled out: its inode numbers and streams are leased to the old one.
 
 **Cost.** Two `stat` calls for each such call on a shared host. That user's open files and jobs fail. The new client starts with an empty cache in
-`replacements/`, since the old one still has its folder, and the next daemon removes that, with any notes of its jobs and locks. The spool stays in place.
+`replacements/`, since the old one still has its folder, and the next daemon removes that. The spool and the notes of jobs and locks stay in place.
 
 **Test.** `test_a_hosts_renewed_credentials_decide_whom_it_acts_for_from_its_next_connection` in `tests/system/test_reissued_credentials.py`.
 

@@ -10,7 +10,6 @@ from test_shared_host import ALICE, BOB, Login
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
 
 
-@pytest.mark.known_bug("remnt1", controls=("control",))
 @pytest.mark.lab(leases=False, settings=['lock_lease = "3s"'])
 @pytest.mark.parametrize("uid", [pytest.param(BOB, id="added user"), pytest.param(ALICE, id="control")])
 def test_a_restart_fences_a_holder_whom_new_credentials_have_added_to_the_host(lab, uid):

@@ -466,7 +466,7 @@ Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
   if (flock(folder->get(), LOCK_EX | LOCK_NB) < 0) {
     return Error{EBUSY, "another client is using " + config.folder};
   }
-  AHEAD_TRY((*tls)->keep_retired_servers_in(std::filesystem::absolute(config.folder)));
+  AHEAD_TRY((*tls)->keep_retired_servers_in(std::filesystem::absolute(config.notes_folder())));
   auto cache = Cache::open(std::filesystem::absolute(config.folder) / "cache", config.cache_bytes,
                            kMaxIndexLiveBytes,
                            config.guest ? std::optional(config.guest->uid) : std::nullopt);

@@ -58,8 +58,12 @@ struct ClientConfig {
   struct Guest {
     uid_t uid = 0;             // on this machine
     std::shared_ptr<Tls> tls;  // with that user's proxy certificate
+    std::string notes_folder;  // the same for each client that this user is given
   };
   std::optional<Guest> guest;
+
+  // For what the next daemon must know: the locks, the jobs and the retired servers.
+  const std::string& notes_folder() const { return guest ? guest->notes_folder : folder; }
 };
 
 }  // namespace ahead::client

@@ -51,7 +51,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                Cache& cache, std::function<void()> on_news)
     : cache_(cache),
       on_news_(std::move(on_news)),
-      held_locks_(config.folder + "/locks"),
+      held_locks_(config.notes_folder() + "/locks"),
       closed_files_(io, std::bind_front(&Engine::tell_of_closes, this)),
       router_(io, {.tls = std::move(tls),
                    .servers = config.servers,

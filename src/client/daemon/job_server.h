@@ -39,7 +39,7 @@ class JobServer {
         private_folders_(config.private_folders),
         plain_programs_(config.plain_programs),
         history_(config.folder + "/history"),
-        notes_(config.folder),
+        notes_(config.notes_folder()),
         local_user_(config.guest ? config.guest->uid : ::geteuid()),
         acceptor_(io),
         retry_(io) {}

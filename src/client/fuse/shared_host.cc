@@ -141,7 +141,7 @@ Result<SharedHost::Started> SharedHost::start_client(ClientConfig config, Creden
       !try_to_start_thread(std::bind_front(follow_account, std::weak_ptr(*tls), host,
                                            config.credentials, user, bool(account))))
     return Error{EAGAIN, "no thread can be started"};
-  config.guest = {uid, *tls};
+  config.guest = {uid, *tls, folder_of(config, uid)};
   config.folder = folder;
   config.cache_bytes = config.user_cache_bytes;
   AHEAD_TRY(make_passable_folder(config.folder));
