@@ -73,8 +73,7 @@ pause(), pages.close()"""))
     assert office.plain("head -c 3 file").output == "own"
 
 
-@pytest.mark.known_bug("rerec3", controls=("control",), race=True)
-@pytest.mark.parametrize("ending", ["kill", "control"])
+@pytest.mark.parametrize("ending", ["kill", "stop", "control"])
 def test_mmap_outlasts_a_restart(lab, ending):
     """P186: the jobs only read, and nobody else uses the share."""
     office, stop = lab.client("office", "10ms"), lab.scratch / "stop"

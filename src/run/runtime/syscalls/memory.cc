@@ -173,10 +173,13 @@ long map_real(Mapping& mapping, SyscallArgs call) {
   if (mapping.is_of_share()) AHEAD_PASS(hold_real_file(mapping.ino));
   if (Inode known; mapping.is_of_share() && program().cache.find_inode(mapping.ino, known))
     mapping.validated.version = known.content_version;
-  // If the daemon is replaced during the call, the mapping is at worst moved without need.
-  if (!mapping_summary().has_real_share_files) program().mappings->mount = job().daemon.mounts;
-  const long result = pass(call, is_anonymous ? "" : "----f", "shared memory");
-  if (!mapping.is_of_share()) return result;
+  const auto map = [&] {
+    // If the daemon is replaced during the call, the mapping is at worst moved without need.
+    if (!mapping_summary().has_real_share_files) program().mappings->mount = job().daemon.mounts;
+    return pass(call, is_anonymous ? "" : "----f", "shared memory");
+  };
+  if (!mapping.is_of_share()) return map();
+  const long result = outlast_outage(mapping.ino, map);
   // Another thread may have unmapped the same file meanwhile, and so have let go of it.
   if (result >= 0) return retry_on_restart([&] { return hold_real_file(mapping.ino); });
   const long verdict = await_verdict();

@@ -7,6 +7,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/content.h"
@@ -41,9 +42,11 @@ long find_status(Target& target, unsigned wanted) {
   if (job().overlay.is_mapped(target.inode.ino)) {
     AHEAD_PASS(wait_until_files_committed("a mapped file"));
     if (wanted & (STATX_CTIME | STATX_MTIME)) AHEAD_PASS(catch_up_mapped_file(target.inode));
-    target.use_mount();
-    const MayWaitOnMount waiting;
-    return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);
+    return outlast_outage(target.inode.ino, [&] {
+      target.use_mount();
+      const MayWaitOnMount waiting;
+      return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);
+    });
   }
   const Ino ino = target.inode.ino;
   AHEAD_PASS(target.fd < 0 ? read_and_guess(ino, Aspect::attributes, target.inode)
