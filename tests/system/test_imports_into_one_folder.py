@@ -1,0 +1,73 @@
+"""An import meets the hidden file in which another is putting a replacement together."""
+import os
+import signal
+
+import pytest
+from controls import trigger
+from harness import BIN, Job, ahead, eventually, local
+from rights_rig import root  # noqa: F401
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="has several owners")
+
+
+def pause_a_replacement(lab, client):
+    """Returns an import that is replacing `drop/big`, and has been stopped before it could send all of it."""
+    def files():
+        return {(entry.name, entry.inode()) for entry in os.scandir(client.mount / "drop")}
+    local("mkdir anns; echo old >anns/big", lab.scratch)
+    ahead(f"import anns {client.mount}/drop", lab.scratch)
+    before = files()
+    local("head -c 64M /dev/urandom >anns/big", lab.scratch)
+    client.link("--mbit", "8")
+    job = lab.adopt(Job(f"exec {BIN}/ahead import anns {client.mount}/drop --overwrite", lab.scratch))
+    eventually(lambda: files() - before)
+    job.process.send_signal(signal.SIGSTOP)
+    client.link("--mbit", "1000")
+    return job
+
+
+def finish(job):
+    job.process.send_signal(signal.SIGCONT)
+    job.finish()
+
+
+@pytest.mark.known_bug("resrv1", controls=("control",))
+@trigger("open", "sticky")
+def test_two_users_import_different_files_into_one_folder(lab, root, case):  # noqa: F811
+    """P54. In the control, the first import has ended before the second begins."""
+    root.plain(f"mkdir -m {777 if case == 'open' else 1777} drop")
+    ann, bob = lab.client("ann", user="1001:1001"), lab.client("bob", user="1002:1002")
+    local("mkdir bobs; echo new >bobs/note", lab.scratch)
+    anns = pause_a_replacement(lab, ann)
+    if case == "control":
+        finish(anns)
+    ahead(f"import bobs {bob.mount}/drop", lab.scratch)
+    if case != "control":
+        finish(anns)
+    root.plain(f"cmp drop/big {lab.scratch}/anns/big; cmp drop/note {lab.scratch}/bobs/note")
+
+
+@pytest.mark.known_bug("resrv1", controls=("control",))
+@trigger("alike")
+def test_an_import_without_mirror_keeps_what_only_the_destination_has(lab, case):
+    """P54. The name begins as those of unfinished replacements do, but has no hash."""
+    client = lab.client("client")
+    name = ".ahead-copying-notes" if case == "alike" else ".ahead-notes"
+    client.plain(f"mkdir drop; echo precious >drop/{name}")
+    local("mkdir filer; echo new >filer/note", lab.scratch)
+    ahead(f"import filer {client.mount}/drop", lab.scratch)
+    assert client.plain(f"cat drop/{name}").output == "precious\n"
+
+
+@pytest.mark.known_bug("resrv2", controls=("control",))
+@trigger("interrupted")
+def test_a_tree_that_an_interrupted_import_has_left_can_be_mirrored(lab, case):
+    """P54. Its owner has saved the file by hand since."""
+    client = lab.client("client")
+    client.plain("mkdir drop")
+    local("mkdir copy; echo old >copy/big", lab.scratch)
+    job = pause_a_replacement(lab, client)
+    finish(job) if case == "control" else job.kill()
+    client.plain("rm drop/big; echo newer >drop/big")
+    ahead(f"export {client.mount}/drop copy --mirror", lab.scratch)
+    assert (lab.scratch / "copy/big").read_text() == "newer\n"
