@@ -121,5 +121,6 @@ class Stale:
         self.office.link("--heal")
         self.job.finish(status, timeout=60)
         waited = "a process that cannot be checkpointed" in self.job.stats["waits"]
-        assert self.job.stats["wrong_guesses"] > 0 or waited, "the job never relied on the stale value"
+        assert self.job.stats["wrong_guesses"] > 0 or waited, \
+            f"the job never relied on the stale value: {self.job.output!r} {self.job.stats['waits']}"
         return self.job

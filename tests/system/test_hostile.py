@@ -3,8 +3,10 @@ import pytest
 from harness.googletest import cases_of, run_case
 
 KNOWN_BUGS = {}
-# It makes millions of requests, which take a sanitized server too long.
-UNSANITIZED = ("OneUserCannotUseUpTheSharesNumbers",)
+UNSANITIZED = (
+    "OneUserCannotUseUpTheSharesNumbers",  # It makes millions of requests, which take a sanitized server too long.
+    "QuestionsAboutAKeptLockStallNobodyElse/trigger",  # Its bound is in seconds, and the server's budget in units of work.
+)
 
 
 @pytest.mark.parametrize("program, case", cases_of("hostile", KNOWN_BUGS, UNSANITIZED))
