@@ -8,7 +8,10 @@ In a sticky folder the second failed instead. A user's `.ahead-copying-notes` wa
 
 **Cause.** From reading the code: `visit_folder` takes every name that begins with `.ahead-copying-` for a leftover of its own.
 
-**Fix.** None yet. Remove only the user's own files whose names are the staging names of this folder's sources.
+**Fix.** A run takes for its own only the hidden names of its own sources in that folder. A mirror, which deletes whatever its source lacks, takes any
+of the right length.
+
+**Cost.** A hidden file whose source has gone since stays until a mirror runs, or somebody removes it.
 
 **Test.** `test_two_users_import_different_files_into_one_folder` and `test_an_import_without_mirror_keeps_what_only_the_destination_has`.
 

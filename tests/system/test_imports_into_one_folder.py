@@ -31,7 +31,6 @@ def finish(job):
     job.finish()
 
 
-@pytest.mark.known_bug("resrv1", controls=("control",))
 @trigger("open", "sticky")
 def test_two_users_import_different_files_into_one_folder(lab, root, case):  # noqa: F811
     """P54. In the control, the first import has ended before the second begins."""
@@ -47,7 +46,6 @@ def test_two_users_import_different_files_into_one_folder(lab, root, case):  # n
     root.plain(f"cmp drop/big {lab.scratch}/anns/big; cmp drop/note {lab.scratch}/bobs/note")
 
 
-@pytest.mark.known_bug("resrv1", controls=("control",))
 @trigger("alike")
 def test_an_import_without_mirror_keeps_what_only_the_destination_has(lab, case):
     """P54. The name begins as those of unfinished replacements do, but has no hash."""

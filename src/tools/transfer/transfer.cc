@@ -61,7 +61,7 @@ struct Making : Pair {
 };
 
 std::string staging_name(const TreeEntry& source) {
-  return concat(kStagingPrefix, to_hex(hash_chunk(source.name())).substr(0, 32));
+  return concat(kStagingPrefix, to_hex(hash_chunk(source.name())).substr(0, kStagingDigits));
 }
 
 // A hard link cannot leave its volume or disk, so a source has one copy on each.
@@ -226,11 +226,8 @@ class Pass {
     AHEAD_TRY(wanted);
     AHEAD_TRY(present);
     auto copies = by_name(*present);
-    const auto sources = by_name(*wanted);
-    for (const TreeEntry& copy : *present) {
-      if (is_staged(copy) && !sources.contains(copy.name()) && !options_.verify_only)
-        leftovers_.insert(copies.extract(copy.name()));
-    }
+    if (!options_.verify_only && std::ranges::any_of(*present, is_staged))
+      take_leftovers(*wanted, copies);
     for (const TreeEntry& source : *wanted) {
       const auto copy = copies.extract(source.name());
       if (!task_.is_excluded(source))
@@ -240,6 +237,20 @@ class Pass {
       AHEAD_TRY(progress_.absorb(to_.remove(folder, *leftover)));
     for (const auto& [name, extra] : copies) AHEAD_TRY(progress_.absorb(visit_extra(*extra)));
     return {};
+  }
+
+  // Any other may be that of a colleague's import into the same folder.
+  void take_leftovers(const TreeEntries& wanted,
+                      std::map<std::string_view, const TreeEntry*>& copies) {
+    const auto sources = by_name(wanted);
+    std::set<std::string, std::less<>> own_names;
+    for (const TreeEntry& source : wanted) own_names.insert(staging_name(source));
+    for (const auto& [name, copy] : copies) {
+      if (is_staged(*copy) && !sources.contains(name) &&
+          (options_.mirror || own_names.contains(name)))
+        leftovers_.emplace(name, copy);
+    }
+    for (const auto& [name, copy] : leftovers_) copies.erase(name);
   }
 
   Status visit_extra(const TreeEntry& copy) {

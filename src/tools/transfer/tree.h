@@ -43,9 +43,11 @@ inline bool is_unfinished(const Inode& inode) {
 
 // A file that is to replace another is put together under such a name, beside that one.
 inline constexpr std::string_view kStagingPrefix = ".ahead-copying-";
+inline constexpr size_t kStagingDigits = 32;
 
 inline bool is_staged(const TreeEntry& entry) {
-  return !entry.inode.is_folder() && entry.name().starts_with(kStagingPrefix);
+  return !entry.inode.is_folder() && entry.name().starts_with(kStagingPrefix) &&
+         entry.name().size() == kStagingPrefix.size() + kStagingDigits;
 }
 
 // An error with this code ends the transfer. Any other concerns one entry.
