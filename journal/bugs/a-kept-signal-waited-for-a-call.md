@@ -9,6 +9,9 @@ After the rollback the handler ran late, and a loop of 4 s finished as if no sig
 **Cause.** From reading the code: `set_action()` no longer redelivers. `follow_rule()` in `syscalls/dispatch.cc` does so only at the next
 trapped call, and otherwise `send_overdue_signals()` after 5 s.
 
-**Fix.** None yet. Once the handler is set, make the signal overdue after some milliseconds.
+**Fix.** Once every kept signal has its handler, the supervisor sends them at its second round of housekeeping, unless a call comes first.
+Within `sigaction` would be too early, since bash stores the old handler only afterwards.
+
+**Remains.** Such a signal is late by those two rounds, and by 5 s while another kept one has no handler yet.
 
 **Test.** `test_a_program_that_sets_a_handler_and_computes_gets_its_signal_after_a_rollback`.

@@ -71,7 +71,6 @@ int main() {
 }"""
 
 
-@pytest.mark.known_bug("reout4", controls=("control",))
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("guess", ["wrong", "control"])
 def test_a_program_that_sets_a_handler_and_computes_gets_its_signal_after_a_rollback(lab, guess):

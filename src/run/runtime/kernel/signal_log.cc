@@ -202,6 +202,15 @@ void redeliver_signals(uint64_t awaited) {
   }
 }
 
+void hasten_redelivery() {
+  for (uint64_t left = process().awaiting_redelivery; left;) {
+    const size_t slot = process().oldest_signal_of(left);
+    if (!program().actions[process().signal_log[slot].signal].handler) return;
+    left &= ~slot_bit(slot);
+    if (!left) process().redelivery_planned_at = 0;
+  }
+}
+
 long redeliver_all_signals() {
   if (!process().awaiting_redelivery) return 0;
   redeliver_signals(kAllSignals);

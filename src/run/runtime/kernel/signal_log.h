@@ -42,6 +42,8 @@ void start_redelivery();
 // Delivers those that the program is ready for again: it has a handler for them, or blocks them if
 // it waited for them before, or they are `awaited` now.
 void redeliver_signals(uint64_t awaited);
+// Once all have their handlers, the supervisor sends them soon: the program may make no more calls.
+void hasten_redelivery();
 // Before input is taken, which may have been sent after them, and before exit. kRestart if there
 // were any. The supervisor sends those that a program leaves waiting for long without doing either.
 long redeliver_all_signals();

@@ -499,6 +499,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
     if (is_guess && bit & kIgnoredOnlyForSure) ignore_once_confirmed(signal);
   }
   if (old) *old = before;
+  if (action) hasten_redelivery();
   return 0;
 }
 

@@ -278,6 +278,8 @@ void send_overdue_signals(Time now) {
     if (!process.awaiting_redelivery || !process.real_pid ||
         now < process.redelivery_planned_at + kLongestRedeliveryWait)
       return;
+    // See hasten_redelivery(). It has until our next look to get out of its sigaction.
+    if (std::exchange(process.redelivery_planned_at, now - kLongestRedeliveryWait) == 0) return;
     await_wakeups();
     for (uint64_t awaiting = process.awaiting_redelivery.exchange(0); awaiting;) {
       const size_t slot = process.oldest_signal_of(awaiting);
