@@ -45,7 +45,7 @@ bool attach_to_cache(Program& mine) {
 [[noreturn]] void bear_witness() {
   sys(SYS_prctl, PR_SET_NAME, kWitnessName);
   for (signalfd_siginfo theirs{}; sys(SYS_read, 0, &theirs, sizeof theirs) == sizeof theirs;) {
-    const uint64_t set = uint64_t{1} << (theirs.ssi_signo - 1);
+    const uint64_t set = bit_of(static_cast<int>(theirs.ssi_signo));
     siginfo_t ours{};
     const timespec at_once{};
     const bool has_copy = sys(SYS_rt_sigtimedwait, &set, &ours, &at_once, sizeof set) > 0 &&
