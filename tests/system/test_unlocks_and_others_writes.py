@@ -8,7 +8,6 @@ from test_mount_killed_callers import python
 from test_mount_spool import STREAMS
 
 
-@pytest.mark.known_bug("remnt4", controls=("control",))
 @pytest.mark.lab(leases=False, servers=2, groups=2)
 @pytest.mark.parametrize("logger", ["parent", "control"])
 def test_a_lock_passes_on_though_its_holders_parent_has_logged_to_a_group_that_is_down(lab, logger):

@@ -311,11 +311,14 @@ bool HeldLocks::is_open_in_family(pid_t thread, Ino file) const {
 // A releaser that closes the file no longer has it open.
 std::optional<bool> HeldLocks::is_holder(pid_t writer, Ino locked, pid_t releaser) const {
   const pid_t process = process_of(writer);
-  for (pid_t at = process_of(releaser); at > 0; at = parent_of(at)) {
-    if (at == process) return true;
-  }
-  if (OpenFiles open; !add_open_files(writer, open) || open.empty()) return std::nullopt;
-  return is_open_in_family(writer, locked);
+  pid_t at = process_of(releaser);
+  if (at > 0 && at == process) return true;
+  while (at > 0 && at != process) at = parent_of(at);
+  const bool is_ancestor = at > 0;
+  if (OpenFiles open; !add_open_files(writer, open) || open.empty())
+    return is_ancestor ? std::optional(true) : std::nullopt;
+  if (is_open_in_family(writer, locked)) return true;
+  return is_ancestor ? std::nullopt : std::optional(false);
 }
 
 std::vector<StreamId> HeldLocks::still_held(std::vector<StreamId> streams) const {

@@ -62,7 +62,7 @@ class HeldLocks {
   // Whether the thread's process, or one of its ancestors, can be seen to have it open.
   bool is_open_in_family(pid_t thread, Ino file) const;
   // Whether a writer is a holder of the lock on that file which `releaser` is giving up. Nothing if
-  // the writer has ended, or hides its files.
+  // the writer has ended, hides its files, or is an ancestor that does not have the file open.
   std::optional<bool> is_holder(pid_t writer, Ino locked, pid_t releaser) const;
   std::vector<StreamId> still_held(std::vector<StreamId> streams) const;
   bool does_mount_hold_any(const std::vector<StreamId>& guards) const;
