@@ -9,7 +9,6 @@ from test_found_by_history import ASK, ask
 pytestmark = needs_root
 
 
-@pytest.mark.known_bug("remnt9", controls=("control",))
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("size", [pytest.param(3 * MIB, id="large"), pytest.param(1, id="control")])
 def test_a_refused_write_can_be_made_again_once_there_is_room(lab, size):

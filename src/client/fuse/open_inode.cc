@@ -258,8 +258,13 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     drain(lock);
     if (losses_ != losses) return Error{loss_error_};
     if (const int refusal = std::exchange(lack_of_room_, 0)) {
-      if (is_a_part) cut_call_short();
+      if (is_a_part) {
+        // The empty write that ends the call may be refused too, which loses nothing.
+        unsent_.is_awaited = stream_ && unsent_.writes.empty();
+        cut_call_short();
+      }
       drain(lock);
+      lack_of_room_ = 0;
       return Error{refusal};
     }
   } else if (is_full || finishes_call || (sent_.empty() && call_.left == 0)) {
