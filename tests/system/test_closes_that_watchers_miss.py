@@ -17,7 +17,6 @@ def await_line(watcher, event):
     assert event + "\n" in iter(watcher.read_line, "")
 
 
-@pytest.mark.known_bug("remnt2", controls=("control",))
 @pytest.mark.parametrize("start", [pytest.param("start", id="job"), pytest.param("start_plain", id="control")])
 def test_a_close_is_heard_though_the_writers_job_still_reads_the_file(lab, start):
     """As when `tail -f` or `less` shows a log in the `ahead shell` that has written it."""
@@ -29,7 +28,24 @@ def test_a_close_is_heard_though_the_writers_job_still_reads_the_file(lab, start
     await_line(watcher, "CLOSE_WRITE,CLOSE file")
 
 
-@pytest.mark.known_bug("remnt3", controls=("control",))
+@pytest.mark.parametrize("dumpable", [1, 0])
+def test_of_two_files_that_a_job_has_open_only_the_one_that_it_reads_is_heard_as_closed(lab, dumpable):
+    office, branch = lab.client("office"), lab.client("branch")
+    office.plain("mkdir inbox; touch inbox/written inbox/read")
+    watcher = start_watcher(office)
+    script = (f'import ctypes, os; ctypes.CDLL(None).prctl(4, {dumpable}, 0, 0, 0); os.chdir("inbox"); '
+              'os.write(os.open("written", os.O_WRONLY), b"one"); os.open("read", os.O_RDONLY); '
+              'file = open("read", "w"); file.write("one"); file.close(); print(flush=True); input()')
+    writer = branch.start(f"/usr/bin/python3 -c '{script}'", stdin=subprocess.PIPE)
+    writer.read_line()
+    closes = (line.split()[1] for line in iter(watcher.read_line, "") if line.startswith("CLOSE_WRITE"))
+    assert next(closes) == "read"
+    branch.plain("echo >inbox/later")
+    assert next(closes) == "later"
+    writer.tell(), writer.finish()
+    assert next(closes) == "written"
+
+
 @pytest.mark.parametrize("ending", ["stop", "kill", "control"])
 def test_a_jobs_close_is_heard_though_its_daemon_was_restarted_since_its_last_write(lab, ending):
     office, branch = lab.client("office"), lab.client("branch")

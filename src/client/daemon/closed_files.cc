@@ -13,9 +13,13 @@ constexpr std::chrono::milliseconds kTimeToGather(50);
 }  // namespace
 
 void ClosedFiles::add_writer(Ino file, std::optional<Version> made) {
-  File& known = files_[file];
-  known.writers++;
-  known.saved = std::max(known.saved, made);
+  files_[file].writers++;
+  note_saved(file, made);
+}
+
+void ClosedFiles::note_saved(Ino file, std::optional<Version> content) {
+  File& known = files_.at(file);
+  known.saved = std::max(known.saved, content);
 }
 
 void ClosedFiles::remove_writer(Ino file) {
@@ -45,13 +49,16 @@ std::vector<Ino> ClosedFiles::note_batch(const Batch& batch, bool is_of_job) {
   files.erase(std::ranges::unique(files).begin(), files.end());
   for (const Ino file : files) {
     add_writer(file);
-    if (!is_of_job) continue;
-    files_[file].is_by_job = true;
-    Job& job = jobs_[batch.stream];
-    if (job.written.insert(file).second) add_writer(file);
-    job.seem_closed.erase(file);
+    if (is_of_job) add_job(batch.stream, file);
   }
   return files;
+}
+
+void ClosedFiles::add_job(StreamId stream, Ino file) {
+  Job& job = jobs_[stream];
+  if (job.written.insert(file).second) add_writer(file);
+  files_.at(file).is_by_job = true;
+  job.seem_closed.erase(file);
 }
 
 void ClosedFiles::note_verdict(const std::vector<Ino>& files, const Verdict* verdict) {
@@ -84,7 +91,7 @@ void ClosedFiles::note_survey(StreamId stream, const OpenFiles& open) {
   if (found == jobs_.end()) return;
   Job& job = found->second;
   const auto forget_open = [&] {
-    for (const Ino file : open.inos) job.seem_closed.erase(file);
+    for (const Ino file : open.writable()) job.seem_closed.erase(file);
   };
   forget_open();
   if (open.is_saved_up_to_mark) {

@@ -24,13 +24,17 @@ class ClosedFiles {
   // `made` is the content's version, if the writer's open has created or emptied the file.
   void add_writer(Ino file, std::optional<Version> made = {});
   void remove_writer(Ino file);
+  // Of a file that has a writer.
+  void note_saved(Ino file, std::optional<Version> content);
 
   // A batch is a writer of the files that this returns, until its verdict. So is its job, until one
-  // of the last two calls shows otherwise.
+  // of its surveys or its end shows otherwise.
   std::vector<Ino> note_batch(const Batch& batch, bool is_of_job);
   void note_verdict(const std::vector<Ino>& files, const Verdict* verdict);
   void note_survey(StreamId stream, const OpenFiles& open);
   void end_job(StreamId stream);
+  // The job counts as a writer of the file, as after a batch.
+  void add_job(StreamId stream, Ino file);
 
  private:
   struct File {

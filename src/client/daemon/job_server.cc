@@ -490,7 +490,22 @@ void JobServer::handle(const JobPtr& job, AskLink ask) {
 void JobServer::handle(const JobPtr& job, OpenFiles files) {
   if (open_files_ - job->open_files.size() + files.inos.size() > kMaxOpenFilesOfJobs)
     return send(*job, JobRefused{"your jobs have too many files of the share open"});
-  if (job->stream) engine_.closed_files().note_survey(*job->stream, files);
+  ClosedFiles& closes = engine_.closed_files();
+  if (job->stream && files.has_rejoined) {
+    // News of a close names the content's version, which only the earlier daemon was told.
+    const std::span<const Ino> writable = files.writable();
+    for (const Ino file : writable.first(std::min(writable.size(), kInodesKeptOpenAtOnce))) {
+      closes.add_job(*job->stream, file);
+      closes.add_writer(file);
+      engine_.want({.kind = Want::Kind::inode, .fresh = true, .ino = file},
+                   [&engine = engine_, file, charged = charge(job, kQuestionBytes)](int error) {
+                     if (Inode now; !error && engine.cache().view().find_inode(file, now))
+                       engine.closed_files().note_saved(file, now.content_version);
+                     engine.closed_files().remove_writer(file);
+                   });
+    }
+  }
+  if (job->stream) closes.note_survey(*job->stream, files);
   keep_open(*job, std::move(files.inos));
 }
 

@@ -22,6 +22,8 @@ struct InoTable {
   uintptr_t count_at;  // of 32 bits
   uintptr_t first_at;  // the Ino in the first entry
   size_t stride;
+  uintptr_t access_at;  // a byte in the first entry
+  uint8_t write_bits;   // of which it has one if the entry can change its file
 };
 
 struct OpenFilePlaces {
@@ -32,6 +34,7 @@ struct OpenFilePlaces {
   uintptr_t cwd_path_at;  // see run/supervisor/shown_folder.h
 };
 
+// The files that are open for writing, then Ino::root, then the others.
 class FileList {
  public:
   std::span<const Ino> all() const REQUIRES_JOB_LOCK { return {inos_, count_}; }

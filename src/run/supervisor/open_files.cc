@@ -19,30 +19,39 @@ bool read_memory(pid_t pid, uintptr_t address, void* into, size_t bytes) {
   return got == static_cast<ssize_t>(bytes);
 }
 
-bool read_table(pid_t pid, uintptr_t base, const InoTable& table, std::vector<Ino>& inos) {
+bool read_table(pid_t pid, uintptr_t base, const InoTable& table, FilesInUse& files) {
   uint32_t count = 0;
   if (!read_memory(pid, base + table.count_at, &count, sizeof count)) return false;
   if (count == 0) return true;
   if (count > std::max<size_t>(kMaxDescriptors, kMaxMappings)) return false;
-  std::string entries((count - 1) * table.stride + sizeof(Ino), '\0');
-  if (!read_memory(pid, base + table.first_at, entries.data(), entries.size())) return false;
+  const uintptr_t start = std::min(table.first_at, table.access_at);
+  const uintptr_t end = std::max(table.first_at + sizeof(Ino), table.access_at + 1);
+  std::string entries((count - 1) * table.stride + (end - start), '\0');
+  if (!read_memory(pid, base + start, entries.data(), entries.size())) return false;
   for (size_t at = 0; at < entries.size(); at += table.stride) {
     Ino ino;
-    std::memcpy(&ino, &entries[at], sizeof ino);
-    if (ino != Ino::none) inos.push_back(ino);
+    std::memcpy(&ino, &entries[at + table.first_at - start], sizeof ino);
+    const bool writes = entries[at + table.access_at - start] & table.write_bits;
+    if (ino != Ino::none) (writes ? files.writable : files.others).push_back(ino);
   }
   return true;
 }
 
-std::optional<std::vector<Ino>> files_of(pid_t pid, const OpenFilePlaces& places) {
-  std::vector<Ino> inos(2);
+std::optional<FilesInUse> files_of(pid_t pid, const OpenFilePlaces& places) {
+  FilesInUse files{.others = std::vector<Ino>(2)};
   uintptr_t mappings = 0;
-  const bool is_read = read_memory(pid, places.cwd_at, &inos[0], sizeof(Ino)) &&
-                       read_memory(pid, places.executable_at, &inos[1], sizeof(Ino)) &&
-                       read_table(pid, 0, places.descriptors, inos) &&
+  const bool is_read = read_memory(pid, places.cwd_at, &files.others[0], sizeof(Ino)) &&
+                       read_memory(pid, places.executable_at, &files.others[1], sizeof(Ino)) &&
+                       read_table(pid, 0, places.descriptors, files) &&
                        read_memory(pid, places.mappings_at, &mappings, sizeof mappings) &&
-                       (!mappings || read_table(pid, mappings, places.mappings, inos));
-  return is_read ? std::optional(std::move(inos)) : std::nullopt;
+                       (!mappings || read_table(pid, mappings, places.mappings, files));
+  return is_read ? std::optional(std::move(files)) : std::nullopt;
+}
+
+void keep_distinct(std::vector<Ino>& inos, size_t at_most) {
+  std::erase_if(inos, [](Ino ino) { return ino == Ino::none || ino == Ino::root; });
+  std::ranges::sort(inos);
+  inos.resize(std::min<size_t>(std::ranges::unique(inos).begin() - inos.begin(), at_most));
 }
 
 }  // namespace
@@ -58,7 +67,7 @@ void OpenFileSurvey::prepare() {
 std::optional<OpenFiles> OpenFileSurvey::take() {
   OpenFilePlaces places;
   std::map<pid_t, pid_t> real_pids;
-  std::map<pid_t, std::vector<Ino>> listed;
+  std::map<pid_t, FilesInUse> listed;
   Position last_rollback = 0;
   {
     const JobLock lock;
@@ -70,31 +79,42 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
         return;
       real_pids[process.pid] = process.real_pid;
       const std::span<const Ino> files = process.open_files.all();
-      if (!files.empty()) listed[process.pid].assign(files.begin(), files.end());
+      const auto border = std::ranges::find(files, Ino::root);
+      if (!files.empty()) listed[process.pid] = {{files.begin(), border}, {border, files.end()}};
     });
   }
   if (places.cwd_at == 0) return std::nullopt;
   std::erase_if(by_process_, [&](const auto& known) { return !real_pids.contains(known.first); });
-  std::vector<Ino> all;
+  FilesInUse all;
   for (const auto& [pid, real_pid] : real_pids) {
     // If it cannot be read just now, as in execve, and has no list, it is taken to have what it
     // had.
-    std::vector<Ino>& files = by_process_[pid];
+    FilesInUse& files = by_process_[pid];
     if (auto now = real_pid ? files_of(living_thread_of(real_pid), places) : std::nullopt) {
       files = std::move(*now);
     } else if (listed.contains(pid)) {
       files = std::move(listed[pid]);
     }
-    all.insert(all.end(), files.begin(), files.end());
+    all.writable.insert(all.writable.end(), files.writable.begin(), files.writable.end());
+    all.others.insert(all.others.end(), files.others.begin(), files.others.end());
   }
-  std::erase_if(all, [](Ino ino) { return ino == Ino::none || ino == Ino::root; });
-  std::ranges::sort(all);
-  all.resize(std::min<size_t>(std::ranges::unique(all).begin() - all.begin(), kMaxOpenFilesOfJob));
+  keep_distinct(all.writable, kMaxOpenFilesOfJob);
+  std::erase_if(all.others, [&](Ino ino) { return std::ranges::binary_search(all.writable, ino); });
+  keep_distinct(all.others, kMaxOpenFilesOfJob - all.writable.size());
   const bool is_news = all != all_;
   mark_.needs_another |= is_news;
-  OpenFiles files{all_ = std::move(all)};
+  OpenFiles files{.inos = all.writable, .only_read = static_cast<uint32_t>(all.others.size())};
+  files.inos.insert(files.inos.end(), all.others.begin(), all.others.end());
+  all_ = std::move(all);
   keep_mark(files, last_rollback);
   if (!is_news && !files.is_saved_up_to_mark && !files.is_mark) return std::nullopt;
+  return files;
+}
+
+std::optional<OpenFiles> OpenFileSurvey::start_over() {
+  *this = {};
+  std::optional<OpenFiles> files = take();
+  if (files) files->has_rejoined = true;
   return files;
 }
 

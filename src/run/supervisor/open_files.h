@@ -11,12 +11,20 @@
 
 namespace ahead::run {
 
+struct FilesInUse {
+  std::vector<Ino> writable, others;
+
+  bool operator==(const FilesInUse&) const = default;
+};
+
 class OpenFileSurvey {
  public:
   // Before the first process starts.
   static void prepare();
   // Nothing if there is no news. Takes the job's lock.
   std::optional<OpenFiles> take();
+  // The same for a daemon that knows nothing of the job yet.
+  std::optional<OpenFiles> start_over();
 
  private:
   // Positions in the journal, as of the last OpenFiles::is_mark.
@@ -29,8 +37,8 @@ class OpenFileSurvey {
   void keep_mark(OpenFiles& files, uint64_t last_rollback);
 
   Mark mark_;
-  std::map<pid_t, std::vector<Ino>> by_process_;
-  std::vector<Ino> all_;
+  std::map<pid_t, FilesInUse> by_process_;
+  FilesInUse all_;
 };
 
 }  // namespace ahead::run

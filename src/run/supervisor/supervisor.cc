@@ -304,7 +304,7 @@ void Supervisor::resume() {
   asked_for_inos_ = true;  // some follow the welcome
   const std::vector<ToJob> news = daemon_.resume([this] { dying_.fence_after_restart(); });
   if (temp_.redo_log() && temp_.place()) send(GuardedFolder{temp_.place()->path});
-  open_files_ = {};
+  if (std::optional<OpenFiles> files = open_files_.start_over()) send(std::move(*files));
   questions_.ask_new_daemon();
   pipeline_.warnings().start_over();
   note_trouble("");

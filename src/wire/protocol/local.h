@@ -6,6 +6,8 @@
 // source, so that a job finds its daemon without a round trip.
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <string>
 #include <variant>
 
@@ -204,9 +206,15 @@ struct OpenFiles {
   // all which the job had done at the last message with the second is confirmed, and was not
   // undone.
   bool is_saved_up_to_mark = false, is_mark = false;
+  uint32_t only_read = 0;     // so many at the end of `inos` are not open for writing
+  bool has_rejoined = false;  // just now, so it may have written through an earlier daemon
+
+  std::span<const Ino> writable() const {
+    return std::span(inos).first(inos.size() - std::min<size_t>(only_read, inos.size()));
+  }
 
   AHEAD_FIELDS(inos)
-  AHEAD_ADDED_FIELDS(is_saved_up_to_mark, is_mark)
+  AHEAD_ADDED_FIELDS(is_saved_up_to_mark, is_mark, only_read, has_rejoined)
 };
 
 // What a job has of an earlier daemon's cache, and the servers may ask for.

@@ -75,7 +75,8 @@ void tell_open_file_places() {
   const Program& mine = program();
   const JobLock lock;
   job().open_file_places = {
-      .descriptors = {at(mine.descriptor_end), at(mine.descriptors[0].ino), sizeof(Descriptor)},
+      .descriptors = {at(mine.descriptor_end), at(mine.descriptors[0].ino), sizeof(Descriptor),
+                      at(mine.descriptors[0].own.flags), O_ACCMODE},
       .mappings_at = at(mine.mappings),
       .mappings = MappingTable::ino_table(),
       .cwd_at = at(mine.cwd),

@@ -27,7 +27,8 @@ MappingTable* MappingTable::with_room() {
 InoTable MappingTable::ino_table() {
   const auto* any = reinterpret_cast<const MappingTable*>(kArena);
   return {reinterpret_cast<uintptr_t>(&any->count_) - kArena,
-          reinterpret_cast<uintptr_t>(&any->entries_[0].ino) - kArena, sizeof(Mapping)};
+          reinterpret_cast<uintptr_t>(&any->entries_[0].ino) - kArena, sizeof(Mapping),
+          reinterpret_cast<uintptr_t>(&any->entries_[0].may_write) - kArena, 1};
 }
 
 std::span<Mapping> MappingTable::overlapping(const void* start, size_t length) {

@@ -120,12 +120,18 @@ static void list_open_files() {
   mine.files_listed_by = mine.real_pid;
   const JobLock lock;
   FileList& list = process().open_files;
-  list.reset(2 + mine.descriptor_end + all_mappings().size());
+  list.reset(4 + mine.descriptor_end + all_mappings().size());
+  for (const bool writes : {true, false}) {
+    for (const Descriptor& file : std::span(mine.descriptors, mine.descriptor_end)) {
+      if (file.ino != Ino::none && file.may_write() == writes) list.add(file.ino);
+    }
+    for (const Mapping& mapping : all_mappings()) {
+      if (mapping.may_write == writes) list.add(mapping.ino);
+    }
+    list.add(Ino::root);
+  }
   list.add(mine.cwd);
   list.add(mine.executable.ino);
-  for (const Descriptor& file : std::span(mine.descriptors, mine.descriptor_end))
-    list.add(file.ino);
-  for (const Mapping& mapping : all_mappings()) list.add(mapping.ino);
 }
 
 static long run_call(const SyscallArgs& call) {
