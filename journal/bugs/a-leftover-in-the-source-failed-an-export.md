@@ -7,6 +7,8 @@ Found by: a tester of the fixes to the servers and the operator's tools
 
 **Cause.** From reading the code: the source's `.ahead-copying-HASH` is copied like any file, and the export wants that name for its own replacement.
 
-**Fix.** None yet. Leave such names out of sources, or choose another staging name while a source has it.
+**Fix.** An unfinished file under such a hidden name is not taken for part of the source.
+
+**Cost.** None.
 
 **Test.** `test_a_tree_that_an_interrupted_import_has_left_can_be_mirrored`.

@@ -57,7 +57,6 @@ def test_an_import_without_mirror_keeps_what_only_the_destination_has(lab, case)
     assert client.plain(f"cat drop/{name}").output == "precious\n"
 
 
-@pytest.mark.known_bug("resrv2", controls=("control",))
 @trigger("interrupted")
 def test_a_tree_that_an_interrupted_import_has_left_can_be_mirrored(lab, case):
     """P54. Its owner has saved the file by hand since."""

@@ -77,7 +77,14 @@ Status list_both(Tree& from, Tree& to, const std::vector<Pair>& group, const aut
     sources.push_back(folder.source);
     if (!folder.is_new) copies.push_back(folder.copy);
   }
-  const auto wanted = from.list(sources), present = to.list(copies);
+  auto wanted = from.list(sources), present = to.list(copies);
+  // What an interrupted run in the other direction has left is no file of the user's.
+  const auto is_half_made = [](const TreeEntry& one) {
+    return is_staged(one) && is_unfinished(one.inode);
+  };
+  for (Result<TreeEntries>& listing : wanted) {
+    if (listing) std::erase_if(*listing, is_half_made);
+  }
   const Result<TreeEntries> nothing = TreeEntries{};
   for (size_t i = 0, listed = 0; i < group.size(); i++)
     AHEAD_TRY(visit(group[i], wanted[i], group[i].is_new ? nothing : present[listed++]));
