@@ -150,6 +150,7 @@ three entries below are the place to start.
 | [cheaper-reads](cheaper-reads.md) | Why did serving a block take 25 look-ups, and why is a small cache slower than an empty one? |
 | [lossy-links](lossy-links.md) | What does packet loss cost a build, and a verdict? |
 | [audit-runs](audit-runs.md), [exceptions-to-the-promises](exceptions-to-the-promises.md) | What did each run of the promise checks find, and what did the documents once excuse? |
+| [passes-of-testers](passes-of-testers.md) | What have new testers found since 0.3.0, and what have the fixes cost? |
 | [speed-runs](speed-runs.md), [scale-runs](scale-runs.md), [conformance](conformance.md) | What did the benchmarks, the load and the standard test suites show for each release? |
 | [deployment](deployment.md) | What went wrong when we installed it from the guide? |
 | [nfs-gateway](nfs-gateway.md) | Ganesha or the kernel's NFS server, and over what kind of mount? |

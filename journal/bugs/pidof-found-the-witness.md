@@ -16,3 +16,6 @@ the whole group's, and was not passed on.
 **Cost.** One `execve` for each job, which the command does not wait for.
 
 **Test.** `test_a_signal_to_all_that_pidof_finds_reaches_the_command`.
+
+**Elsewhere.** On a kernel without `close_range`, such as RHEL 8's, the witness had kept both ends of its own socket, so it never ended and held the job's
+output open. Two tests of `test_older_kernels.py` showed that. The `execve` closes that socket, and they pass.

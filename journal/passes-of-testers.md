@@ -1,0 +1,58 @@
+# Passes of testers, and what the fixes cost
+
+Release 0.3.0 passed its 4,132 tests while 246 bugs reproduced. Each of those now has a test, and each that is fixed has a file in [bugs](bugs). This entry keeps count of what
+new testers, all of them models, have found since.
+
+## The passes
+
+| Part | Commit | Lost data | Security | Wrong answers | Crashes, hangs and others | Came from the fixes |
+|---|---|---|---|---|---|---|
+| Full, slow and failing disks; the storm and the cap; a record | 00b2a39c | 1 | | 1 | 9 | |
+| The gateway and the mount on Linux 6.1 | 00b2a39c | 2 | | 2 | 4 | |
+| The packages, `ahead setup` and the units | 00b2a39c | | 3 | 2 | 5 | |
+| The fixes of pipes, mappings and killed processes | 1a9c9f80 | 1 | | | 3 | 4 |
+| The fixes of the mount and shared hosts | 60445fdc | 2 | | 6 | 1 | 5 |
+| The fixes of the servers and the tools | 60445fdc | | | | 2 | 2 |
+| The fixes of output, signals and times | 83594aa0 | | | 7 | 1 | 4 |
+| A record, on the fixed code | 83594aa0 | 1 | | | 2 | 3 |
+
+Seven of the 18 finds that came from the fixes came from one removal, that of leased mappings. We had taken "let the kernel do it" for exact. But the kernel's mapping belongs to a mount,
+which dies with its daemon, and a job is promised to outlast that.
+
+## The records
+
+| Commit | Run | Seed | Operations | Faults | Violations |
+|---|---|---|---|---|---|
+| 00b2a39c | The recorder | 91001 | 14,156 | 116 | None |
+| | The recorder | 91003 | 9,507 | 123 | 2 of vfs11 |
+| | `./dev history`, on overloaded cores | 91002 | 7,498 | 85 | 2 hangs, not traced |
+| | The same, alone | 91002 | 20,656 | 139 | None |
+| | The recorder, with faults of disks | 91004 | 11,775 | 175 | 10 of disk9, 6 probably of B6, and a late `ENOSPC` |
+| | The same, on one server | 91005 | 21,098 | 200 | 1 of disk9 |
+| 83594aa0 | The recorder, ten minutes | 90901 | 52,772 | 455 | 3 of record1, 2 of rerec3, 1 of rerec2, and a job that failed at its start, not reproduced |
+| | `./dev history` | 90902 | 35,549 | 228 | None |
+| | The recorder, mappings | 90903 | 25,910 | 191 | 2 of rerec3, 1 of rerec2, and 1 of either rerec3 or record1 |
+| | The recorder, two groups | 90904 | 36,126 | 227 | 9, which its tester put down to a writer killed in a long write, and to kills for a lost lock |
+
+Violations were traced by their symptoms. Of the acceptance check's seven promises, six held on 83594aa0. Its storm failed in two runs of four, and in three of four on 00b2a39c, by late bystanders at
+loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run. Three storms of 3,300 processes on 00b2a39c each rolled back exactly the 301 that they should.
+
+Only 81 of the mount's and the jobs' tests ran on Linux 6.1. Five were skipped, and two timed out under emulation and passed in quieter guests.
+
+## What the main job pays
+
+The acceptance check's builds, as multiples of local disk's time, on 32 idle cores. Each commit ran three times, in turn with 00b2a39c, and every build gave the same files and output as local disk.
+
+| | Commit | From an empty cache | Full | Incremental | No-op | While a colleague edits |
+|---|---|---|---|---|---|---|
+| `ahead shell` | 00b2a39c | 1.30, 1.33, 1.40 | 1.24, 1.28, 1.26 | 1.20, 1.22, 1.21 | 1.11, 1.12, 1.14 | 1.31, 1.30, 1.28 |
+| | b0d827d4 | 1.39, 1.40, 1.37 | 1.29, 1.32, 1.31 | 1.22, 1.21, 1.17 | 1.18, 1.07, 1.16 | 1.55, 1.33, 1.36 |
+| | 00b2a39c | 1.31, 1.30, 1.34 | 1.22, 1.27, 1.21 | 1.17, 1.12, 1.21 | 1.17, 1.18, 1.15 | 1.27, 1.37, 1.34 |
+| | 83594aa0 | 1.40, 1.35, 1.37 | 1.44, 1.35, 1.36 | 1.23, 1.26, 1.16 | 1.22, 1.03, 1.06 | 1.35, 1.39, 1.49 |
+| `ahead run`, at a terminal | 00b2a39c | 2.43, 2.42, 2.45 | 2.41, 2.45, 2.52 | 1.71, 1.87, 1.83 | 1.15, 1.25, 1.19 | 4.15, 3.49, 3.75 |
+| | b0d827d4 | 2.48, 2.49, 2.72 | 2.49, 2.47, 2.47 | 2.00, 1.92, 1.90 | 1.13, 1.13, 1.23 | 3.57, 3.55, 3.53 |
+| | 00b2a39c | 2.52, 2.44, 2.52 | 2.50, 2.12, 2.44 | 1.77, 1.74, 1.96 | 1.26, 1.26, 1.13 | 3.62, 3.52, 3.54 |
+| | 83594aa0 | 3.75, 4.25, 3.87 | 4.18, 4.25, 4.10 | 2.06, 2.01, 1.72 | 1.19, 1.08, 1.05 | 4.54, 4.78, 4.08 |
+
+b0d827d4 has the fixes of pipes, mappings and times. Those of output came between it and 83594aa0, and a full build under `ahead run` at a terminal went from 2.5 to 4.2. The likely cause is that
+a terminal's held output is now 16 KiB, and not 4 MiB. That has not been tried by itself.
