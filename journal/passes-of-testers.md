@@ -37,6 +37,8 @@ which dies with its daemon, and a job is promised to outlast that.
 Violations were traced by their symptoms. Of the acceptance check's seven promises, six held on 83594aa0. Its storm failed in two runs of four, and in three of four on 00b2a39c, by late bystanders at
 loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run. Three storms of 3,300 processes on 00b2a39c each rolled back exactly the 301 that they should.
 
+A rolling upgrade from 00b2a39c held under `./dev history`, with seed 9141, 38,304 operations and 264 faults. Three clusters that it had left opened whole, and 15 restores of its backups matched.
+
 Only 81 of the mount's and the jobs' tests ran on Linux 6.1. Five were skipped, and two timed out under emulation and passed in quieter guests.
 
 ## What the main job pays

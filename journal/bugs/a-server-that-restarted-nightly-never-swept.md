@@ -13,3 +13,5 @@ end the server at once. A scrub counts only once it has finished.
 **Cost.** None.
 
 **Test.** `test_dead_content_is_collected_though_the_server_is_restarted`.
+
+The lab of that test was to last 115 s at most, and the test took 107 s at a load of 90. It now has the usual 240 s. A second reader found it as strict, since its waits and assertions are unchanged.
