@@ -4,7 +4,7 @@ import pty
 import select
 
 from .job import eventually
-from .stale import proc_file
+from .stale import has_busy_thread, proc_file, stat_of
 
 CONTROL_C, CONTROL_Z = "\x03", "\x1a"
 
@@ -47,6 +47,13 @@ class Terminal:
     def foreground(self):
         """The process group, on that session's terminal."""
         return int(proc_file(self.session(), "stat").rpartition(")")[2].split()[5])
+
+    def suspend(self, prompt):
+        """A shell waits only for its children to stop. A grandchild that has had no core yet would still read the next key."""
+        group = str(self.foreground())
+        members = [pid for pid in filter(str.isdigit, os.listdir("/proc")) if stat_of(pid, pid)[2:3] == [group]]
+        self.type(CONTROL_Z, prompt)
+        eventually(lambda: not any(map(has_busy_thread, members)))
 
     def resume(self):
         shell = self.foreground()

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from harness import BIN, PYTHON, eventually, local
 from harness.stale import PAUSE, await_rest
-from test_shell import CONTROL_C, CONTROL_Z, Terminal
+from test_shell import CONTROL_C, Terminal
 
 PLAIN = f"{BIN}/ahead run --wait --"
 FILTERS = "grep Seccomp_filters /proc/self/status"
@@ -152,7 +152,7 @@ def test_a_terminal_controls_a_plain_program(lab):
     terminal.expect("ready> ")
     terminal.type("strace -o /dev/null sed -u 's/.*/<&>/' /dev/tty\n")
     terminal.type("one\n", "<one>")
-    terminal.type(CONTROL_Z, "ready> ")
+    terminal.suspend("ready> ")
     terminal.resume()
     terminal.type("two\n", "<two>")
     terminal.type(CONTROL_C, "ready> ")
