@@ -184,6 +184,12 @@ class Litmus(Trial):
             self.add(seat, self.mode() if index else self.dice.choice(JOBS), self.actor(steps, habits=self.habits()))
 
 
+def remove_place_of(temporary):
+    """Only a guarded $TMPDIR has folders of its job's above it."""
+    if temporary.match("ahead-??????/job/tmp"):
+        shutil.rmtree(temporary.parents[1])
+
+
 class Temporary(Trial):
     """A job writes its $TMPDIR and the share in turn, and may be killed. An outsider reads the share, and after a while both."""
 
@@ -202,7 +208,7 @@ class Temporary(Trial):
 
     def afterwards(self):
         with contextlib.suppress(OSError):
-            shutil.rmtree((self.rig.local / f"t{self.number}/temporary").readlink().parents[1])
+            remove_place_of((self.rig.local / f"t{self.number}/temporary").readlink())
 
 
 class Sqlite(Trial):

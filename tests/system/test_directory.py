@@ -30,7 +30,7 @@ class Directory:
         self.change(f"dn: {BASE}\nobjectClass: domain\n\ndn: uid=alice,{BASE}\nobjectClass: account\nobjectClass: posixAccount\n"
                     f"cn: alice\nuidNumber: {ALICE}\ngidNumber: {ALICE}\nhomeDirectory: /\n\n{groups}")
         as_user = os.geteuid() != 0
-        nslcd = lab.adopt(Job("""for file in nsswitch.conf nslcd.conf; do mount --bind $file /etc/$file; done
+        nslcd = lab.adopt(Job("""mkdir etc; mv nsswitch.conf nslcd.conf etc; mount -t overlay -o lowerdir=etc:/etc none /etc
             mount -t tmpfs none /run; mkdir /run/nslcd; echo; exec setpriv --pdeathsig KILL /usr/sbin/nslcd -n""", self.folder, ["unshare", "-rm" if as_user else "-m"]))
         nslcd.read_line()
         enter = ["nsenter", "-t", str(nslcd.process.pid), "-m"] + ["-U", "--preserve-credentials"] * as_user

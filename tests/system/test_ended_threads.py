@@ -26,13 +26,14 @@ worker.start(), worker.join(), work()"""), "wrong" if "wrong" in history else "c
 @GUESSES
 def test_a_process_is_no_zombie_once_a_thread_that_guessed_wrong_has_ended(lab, guess):
     """P1, P26, P139. A worker thread guesses wrong, and later ends. /proc must go on showing the main thread."""
-    job = after_a_guess(lab, guessing_python(lab, """pause()
+    (lab.scratch / "mtab").symlink_to("/proc/mounts")
+    job = after_a_guess(lab, guessing_python(lab, f"""pause()
 worker = threading.Thread(target=is_fresh)
 worker.start(), worker.join(), time.sleep(0.2)
 libc.pthread_self.restype = ctypes.c_long
 print(open("/proc/self/stat").read().split()[2], bool(open("/proc/self/maps").read()), bool(os.listdir("/proc/self/fd")),
       libc.pthread_getattr_np(ctypes.c_long(libc.pthread_self()), ctypes.create_string_buffer(100)))
-print(bool(open("/etc/mtab").read()))"""), guess, seconds=1)
+print(bool(open("{lab.scratch}/mtab").read()))"""), guess, seconds=1)
     assert job.output == "R True True 0\nTrue\n", job.errors
 
 
