@@ -35,7 +35,12 @@ class BatchCost {
     work_ += kWorkPerStep + kLookUps + ancestors + most_rows(mutation.verb) * kWorkPerRow;
     work_ += links * (kWorkPerCopiedItem + 1);
     work_ += listed * 2 * kMaxListBytes / kXattrBytesCopiedPerWork;
-    if (mutation.verb == Verb::lock) work_ += kMaxLocksPerFile / kItemsScannedPerWork;
+    if (mutation.verb == Verb::lock) {
+      // A file's locks, whoever's they are, are copied once for each batch, and searched each time.
+      constexpr uint64_t kLocks = UINT64_MAX - 1;  // in place of a block's number
+      if (is_new(mutation.ino, kLocks, 0)) work_ += kMaxLocksPerFile * kWorkPerCopiedItem;
+      work_ += kMaxLocksPerFile / kItemsScannedPerWork;
+    }
     if (!mutation.changes_bytes()) return;
 
     // An append guesses no size, so its file may have grown by any amount.

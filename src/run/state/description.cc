@@ -105,6 +105,8 @@ void Description::release(Process& actor, Process& holder) {
     if (!locks[is_flock].taken) continue;
     // The lock has protected what every earlier holder did to local files, not only the last.
     released.inform(actor);
+    // A process that ends releases all its files at once, which may be too much for one batch.
+    if (job().journal.cost.is_full()) job().journal.close_batch();
     locks[is_flock].unlock = &record_change(actor,
                                             {.verb = Verb::lock,
                                              .flags = is_flock ? Mutation::kFlock : 0u,
