@@ -50,7 +50,6 @@ def test_damage_to_the_cache_after_a_clean_stop_is_never_served(lab, ending):
     centre.plain("cmp file copy")
 
 
-@pytest.mark.known_bug("known9", controls=["control"])
 @trigger("read", "mapping")
 def test_a_cache_file_that_is_cut_short_costs_only_time(lab, case):
     """P49. It need not happen during the call: a job that has the file open gets EIO from any later read, or SIGBUS from a

@@ -10,7 +10,6 @@ MIB = 1 << 20
 
 
 @pytest.mark.unsanitized
-@pytest.mark.known_bug("disk5", controls=("sound",))
 @pytest.mark.parametrize("sector", ["unreadable", "sound"])
 def test_a_block_that_the_cache_cannot_read_is_fetched_again(lab, sector):
     """The index still has the block, so it is never fetched, and each read gives ENOSPC."""

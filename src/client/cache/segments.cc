@@ -210,7 +210,11 @@ bool Segments::read(const ChunkPlace& place, uint64_t offset, std::span<char> bu
     file = found->second.file;
   }
   const ssize_t got = pread(file->get(), buffer.data(), buffer.size(), place.offset + offset);
-  return got == static_cast<ssize_t>(buffer.size());
+  if (got == static_cast<ssize_t>(buffer.size())) return true;
+  const std::lock_guard lock(mutex_);
+  if (const auto found = segments_.find(place.segment); found != segments_.end())
+    found->second.is_unreadable = true;
+  return false;
 }
 
 void Segments::touch(uint32_t number) {
@@ -222,9 +226,12 @@ void Segments::touch(uint32_t number) {
 bool Segments::check(uint32_t number) {
   const auto found = segments_.find(number);
   if (found == segments_.end()) return false;
+  std::unique_lock lock(mutex_);
+  const bool is_readable = !found->second.is_unreadable;
+  lock.unlock();
   struct stat status;
   const bool whole =
-      stat(path_of(number).c_str(), &status) == 0 &&
+      is_readable && stat(path_of(number).c_str(), &status) == 0 &&
       (found->second.is_lent ? std::cmp_greater_equal(status.st_size, found->second.size)
                              : std::cmp_equal(status.st_size, found->second.size));
   if (!whole) evict(number);

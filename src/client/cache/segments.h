@@ -48,10 +48,10 @@ class Segments {
   Loan lend(uint32_t earlier);
   // Enters the new chunks in the index. False if they have to be stored again.
   bool take_back(const Loan& loan);
-  // Fills `buffer` from `offset` in the chunk on. False if the segment is gone or cut short.
+  // Fills `buffer` from `offset` in the chunk on. False if that part cannot be read.
   bool read(const ChunkPlace& place, uint64_t offset, std::span<char> buffer);
   void touch(uint32_t number);
-  // Evicts a segment whose file has been deleted or cut short, and says whether it is whole.
+  // Evicts a segment whose file is gone, is cut short or has failed a read. False if it does so.
   bool check(uint32_t number);
   uint64_t lost() const { return lost_; }  // how many that has evicted
   bool sync();
@@ -71,6 +71,7 @@ class Segments {
     uint64_t size = 0;
     uint64_t last_use = 0;
     bool is_lent = false;  // so its file may be longer than `size`
+    bool is_unreadable = false;
   };
 
   std::string path_of(uint32_t number) const;
@@ -93,7 +94,8 @@ class Segments {
   uint32_t head_ = 0;  // the segment that is growing, if any
   std::string buffer_;
 
-  std::mutex mutex_;  // held by the writer only to change segments_ or a last_use
+  std::mutex
+      mutex_;  // held by the writer only to change segments_, or for a last_use or is_unreadable
   std::map<uint32_t, Segment> segments_;
   uint64_t clock_ = 0;
   std::optional<uid_t> reader_;

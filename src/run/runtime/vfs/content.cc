@@ -44,7 +44,8 @@ long read_chunk(const ChunkPlace& place, uint64_t offset, std::span<char> bytes)
   if (stored == 0) return 0;
   return with_segment(place.segment, [&](long fd) -> long {
     const long got = sys(SYS_pread64, fd, bytes.data(), stored, place.offset + offset);
-    return got < 0 ? got : static_cast<uint64_t>(got) == stored ? 0 : -EIO;
+    if (got < 0 && got != -EIO) return got;
+    return static_cast<uint64_t>(got) == stored ? 0 : -ENOENT;
   });
 }
 
@@ -147,7 +148,9 @@ class Mapper {
 
   long flush() {
     if (length_ == 0) return 0;
-    AHEAD_PASS(with_segment(segment_, [&](long fd) {
+    AHEAD_PASS(with_segment(segment_, [&](long fd) -> long {
+      // Pages beyond the end of a file that has been cut short would give SIGBUS.
+      if (sys(SYS_lseek, fd, 0, SEEK_END) < static_cast<long>(offset_ + length_)) return -ENOENT;
       return sys(SYS_mmap, memory_, length_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, fd,
                  offset_);
     }));
