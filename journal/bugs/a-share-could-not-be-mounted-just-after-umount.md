@@ -3,14 +3,14 @@
 Bug: setup10
 Found by: a tester of the operator's tools
 
-**How it showed.** On a host that has been in use, the second half of `umount /share && mount /share` fails with "the daemon did not start". The log
-says "another client is using" the folder. A second try a moment later works.
+**How it showed.** On a host that had been in use, the second half of `umount /share && mount /share` failed with "another client is using" the folder.
 
-**Cause.** Confirmed by pausing the old daemon. `umount` returns while that still holds the lock on its folder, presumably as it saves its cache, and
-`SharedHost::open_folder` does not wait for the lock.
+**Cause.** `umount` returns while the daemon still holds the lock on its folder, as it saves its cache.
 
-**Fix.** None yet. Have `packaging/mount.aheadfs`, or the new daemon, wait for a holder of the lock whose mount is gone.
+**Fix.** A new daemon, a user's too, waits up to a minute for a holder that has no mount. Beside one that has, it is refused at once, as before.
 
-**Test.** `test_a_share_of_fstab_can_be_mounted_as_soon_as_it_has_been_unmounted` in `tests/system/test_services.py`.
+**Cost.** None.
+
+**Test.** `test_a_share_of_fstab_can_be_mounted_as_soon_as_it_has_been_unmounted`.
 
 **Wrong guesses.** We first tried an idle host, whose daemon ends too quickly for it.

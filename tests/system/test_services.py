@@ -27,7 +27,6 @@ def test_a_server_says_that_it_is_ready_only_if_it_can_listen(lab, port):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
-@pytest.mark.known_bug("setup10", controls=("ended",))
 @pytest.mark.parametrize("old_daemon", ["ending", "ended"])
 def test_a_share_of_fstab_can_be_mounted_as_soon_as_it_has_been_unmounted(lab, old_daemon):
     """The pause stands for the time that the old daemon takes to save its cache."""

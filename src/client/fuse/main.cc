@@ -1,5 +1,8 @@
 // `ahead client`: the daemon and its mount.
 #include <signal.h>
+#include <sys/file.h>
+
+#include <filesystem>
 
 #include "base/config/command_line.h"
 #include "base/log.h"
@@ -20,6 +23,26 @@ namespace {
 Status check_is_outside_mount(const std::string& path, const std::string& point) {
   if (!is_within(resolved_up_to_a_share(path), resolved_up_to_a_share(point))) return {};
   return Error{EINVAL, path + " must not lie inside the mount, " + point};
+}
+
+// `umount` returns while the daemon is still saving its cache. If the folder stays taken, the
+// client says so as it starts.
+void await_end_of_unmounted_daemon(const std::string& folder) {
+  using namespace std::chrono_literals;
+  const auto is_mounted = [&] {
+    const auto mounts = list_mounts_and_parts();
+    return !mounts || std::ranges::any_of(*mounts, [&](const MountEntry& mount) {
+      std::error_code error;
+      return std::filesystem::equivalent(mount.client_folder, folder, error);
+    });
+  };
+  const Result<Fd> file = open_file(folder, O_RDONLY | O_DIRECTORY);
+  const auto is_taken = [&] {
+    return flock(file->get(), LOCK_EX | LOCK_NB) < 0 && errno == EAGAIN;
+  };
+  for (const auto end = Clock::now() + 60s;
+       file && is_taken() && !is_mounted() && Clock::now() < end;)
+    std::this_thread::sleep_for(50ms);
 }
 
 Status run(const Arguments& arguments) {
@@ -45,6 +68,7 @@ Status run(const Arguments& arguments) {
   if (is_device_of_mount(config->mount) && !is_gateway)
     return Error{EINVAL, "a gateway needs credentials from `ahead host add --gateway`"};
   if (is_gateway && config->read_only) return Error{EINVAL, "a gateway cannot be read-only"};
+  if (!is_gateway) await_end_of_unmounted_daemon(config->folder);
   const auto keeper = ExitKeeper::start(config->folder);
   AHEAD_TRY(keeper);
   std::unique_ptr<SharedHost> host;
