@@ -154,7 +154,6 @@ for n in range(100000):
         assert [line for worker in workers for line in worker.finish(status=None).errors.splitlines()[-1:]] == []
 
 
-@pytest.mark.known_bug("gateway5", controls=["control"])
 @pytest.mark.parametrize("case", ["first", "control"])
 def test_a_volumes_first_snapshot_shows_within_a_minute(lab, case):
     """nfs.md: a name that is made shows once the client's cache of the folder expires, within 60 s (here 2 s).

@@ -4,7 +4,7 @@ import time
 
 import pytest
 import test_gateway_mount
-from harness import eventually
+from harness import ahead, eventually
 from test_gateway_mount import serve, start_serving
 
 pytestmark = [pytest.mark.skipif(os.geteuid() != 0, reason="a gateway's daemon needs root"), pytest.mark.lab(leases=False)]
@@ -122,3 +122,11 @@ def test_nothing_is_saved_to_a_file_that_a_colleague_has_replaced(centre, gatewa
     centre.plain("mv new file")
     server.tell()
     assert server.finish().output.split() == ["ESTALE"] * 3 + ["old"]
+
+
+def test_a_volumes_first_snapshot_changes_the_time_by_which_nfs_clients_keep_its_names(lab, gateway):
+    def changed():
+        return int(*serve(gateway, 'print(os.stat(".").st_ctime_ns)'))
+    before = changed()
+    ahead(f"snapshot create {lab.folder} / monday")
+    assert before < changed() == changed()

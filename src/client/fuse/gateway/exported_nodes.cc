@@ -51,6 +51,8 @@ void ExportedNodes::note_change(Ino folder, pid_t thread, bool was_made) {
 
 struct stat ExportedNodes::status_for(const Inode& inode, pid_t thread) {
   Inode shown = inode;
+  // NFS clients go by this time alone, and `.snapshot` comes and goes without changing it.
+  if (is_volume_root(inode.ino)) shown.ctime += static_cast<Time>(inode.content_version);
   const std::lock_guard lock(mutex_);
   Known& known = known_[inode.ino];
   if (known.changer != 0 && known.changer == thread) {
