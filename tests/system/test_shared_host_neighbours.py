@@ -24,7 +24,6 @@ def test_another_user_of_a_shared_host_unmounts_nothing_of_mine(lab, case):
     assert alice.plain("cat config").output == "real\n"
 
 
-@pytest.mark.known_bug("known15", controls=["control"])
 @trigger("622")
 def test_a_fifo_that_others_may_only_write_joins_them_to_its_owner_or_refuses_them(lab, case):
     """P53, P15; it worked in 0.2.0. Such a writer is given a FIFO of their own (client/fuse/user_nodes.cc), so both opens wait

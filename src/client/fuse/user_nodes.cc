@@ -22,7 +22,10 @@ bool is_forbidden(const Identity& user, const Inode& found, const Walk& walk) {
   if (found.is_folder() && is_closed(user, found)) return !call || !call->keeps_nothing;
   if (!call) return false;
   if (call->watches) return !user.may(R_OK, found) && !walk.passes_through();
-  if (S_ISFIFO(found.mode)) return !user.may(call->opens_for, found);
+  // On a node of their own, they would wait for ever for somebody to open the other end.
+  if (S_ISFIFO(found.mode))
+    return call->opens_for != 0 &&
+           (!user.may(call->opens_for, found) || !may_share_node(user, found));
   return S_ISSOCK(found.mode) && call->connects && !user.may(W_OK, found);
 }
 
