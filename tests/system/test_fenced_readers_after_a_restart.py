@@ -4,7 +4,6 @@ import subprocess
 import pytest
 
 
-@pytest.mark.known_bug("remnt8", controls=("control",))
 @pytest.mark.lab(leases=False, settings=['lock_lease = "3s"'])
 @pytest.mark.parametrize("restarts", [pytest.param(True, id="restart"), pytest.param(False, id="control")])
 def test_a_holder_that_a_restart_has_fenced_does_not_read_the_next_holders_writes(lab, restarts):

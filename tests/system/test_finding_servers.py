@@ -33,9 +33,10 @@ class NameServers:
             listener = socket.socket(type=socket.SOCK_DGRAM)
             listener.bind((f"{prefix}.{number}", 53))
             threading.Thread(target=self._serve, args=[listener, number], daemon=True).start()
-        (lab.scratch / "resolv.conf").write_text(f"nameserver {prefix}.1\nnameserver {prefix}.2\n")
+        (lab.scratch / "etc").mkdir()
+        (lab.scratch / "etc/resolv.conf").write_text(f"nameserver {prefix}.1\nnameserver {prefix}.2\n")
         holder = lab.adopt(Job("exec unshare --mount --propagation private sh -ec "
-                               "'mount --bind resolv.conf /etc/resolv.conf; echo ready; exec sleep 1000'", lab.scratch))
+                               "'mount -t overlay -o lowerdir=etc:/etc none /etc; echo ready; exec sleep 1000'", lab.scratch))
         assert holder.read_line() == "ready\n", holder.errors
         self.launcher, self.root = ["nsenter", f"--target={holder.process.pid}", "--mount"], f"/proc/{holder.process.pid}/root"
 
@@ -145,7 +146,6 @@ for _ in range(2000): threading.Thread(target=time.sleep, args=[999]).start()
 print("ready", flush=True)'"""
 
 
-@pytest.mark.known_bug("deps3", controls=["control"])
 @pytest.mark.lab(servers=2, groups=2, leases=False, seconds=400)
 @pytest.mark.parametrize("key", ["signal", "control"])
 def test_a_signal_to_a_move_that_is_being_let_go_hangs_nobody(lab, key):

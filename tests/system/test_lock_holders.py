@@ -29,7 +29,6 @@ LOCKINGS = {"two holders of a flock": ("TMPDIR", "flock", "log lock"), "two hold
             "never released": ("HOME", "flock", "lock log unlock"), "control": ("TMPDIR", "flock", "lock")}
 
 
-@pytest.mark.known_bug("known19", controls=["control"])
 @pytest.mark.parametrize("case", LOCKINGS)
 def test_a_process_that_has_locked_its_log_still_shares_the_locks_of_its_job(lab, case):
     """P21, P1. This is the shared lock that "local disk refused" once in 566 comparisons. It needs no fault and no wrong guess.
@@ -65,7 +64,6 @@ LOCKS_EACH = """
     """
 
 
-@pytest.mark.known_bug("stress10", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("files", [pytest.param(400, id="many"), pytest.param(250, id="control")])
 def test_the_locks_of_a_process_that_has_ended_are_free(lab, files):
@@ -86,7 +84,6 @@ def test_the_locks_of_a_process_that_has_ended_are_free(lab, files):
     assert lab.client("colleague").plain(program(lab, LOCKS_EACH.format(files=files, length=0), "other.py")).output == "0\n"
 
 
-@pytest.mark.known_bug("stress10", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("flags", [pytest.param((), id="ahead"), pytest.param(("--wait",), id="control")])
 def test_so_is_a_single_lock_on_each_of_many_much_locked_files(lab, flags):
@@ -114,7 +111,6 @@ os._exit(0)
 """
 
 
-@pytest.mark.known_bug("libs3", controls=["control"])
 @pytest.mark.parametrize("quota", ["2MiB", pytest.param("64MiB", id="control")])
 def test_the_lock_of_a_process_that_has_ended_is_free_though_its_stores_were_refused(lab, quota):
     """P42, P53: a process's `fcntl` locks end with it.
@@ -156,7 +152,6 @@ try: print(call(mine, fcntl.F_OFD_GETLK, fcntl.%s, 0, 0))
 except OSError as error: print(error.errno)"""
 
 
-@pytest.mark.known_bug("known10", controls=["control"])
 @trigger("F_UNLCK")
 def test_asking_for_ones_own_locks_tells_of_no_others(lab, case):
     """P53. test_range_lock() (client/fuse/locks.cc) passes F_UNLCK on as a test for conflicts. EINVAL, as in a job, would do."""

@@ -134,7 +134,6 @@ def test_a_mapping_that_stays_open_shows_a_colleagues_change(lab, how):
         assert within(20, lambda: view[:] == b"done")
 
 
-@pytest.mark.known_bug("libs2", controls=["control"])
 @pytest.mark.parametrize("look", ["ioctl", "file_getattr", "control"])
 def test_an_open_shows_a_colleagues_save_after_a_look_at_the_files_flags(lab, look):
     """P38: an open file is at least as new as its `open`.
@@ -164,7 +163,6 @@ def test_an_open_shows_a_colleagues_save_after_a_look_at_the_files_flags(lab, lo
     assert path.read_text() == "version 2\n"
 
 
-@pytest.mark.known_bug("mnt15", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("first", [pytest.param("os.fsync(file)", id="behind an fsync"), pytest.param("pass", id="control")])
 def test_a_writer_can_be_killed_in_an_outage_while_another_syncs_the_file(lab, first):
@@ -185,7 +183,6 @@ def test_a_writer_can_be_killed_in_an_outage_while_another_syncs_the_file(lab, f
     assert has_ended
 
 
-@pytest.mark.known_bug("stress5", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("files, command", [
     pytest.param(600, "md5sum large", id="read"), pytest.param(600, "flock large true", id="lock"),

@@ -1,4 +1,5 @@
 """Answers about the share that a colleague's change has overtaken."""
+import os
 import subprocess
 import time
 
@@ -68,7 +69,6 @@ def test_what_a_job_says_of_a_folder_is_guessed(lab, case):
     assert job.finish().output == "False\n"
 
 
-@pytest.mark.known_bug("mnt20", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("is_read_only", [pytest.param("true", id="read-only"), pytest.param("false", id="control")])
 def test_a_read_only_mount_finds_a_colleagues_new_file_with_o_creat(lab, is_read_only):
@@ -83,7 +83,6 @@ def test_a_read_only_mount_finds_a_colleagues_new_file_with_o_creat(lab, is_read
     office.plain("for _ in 1 2 3; do flock d/lock true && exit; sleep 1; done; exit 1")
 
 
-@pytest.mark.known_bug("mnt8", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("place", [pytest.param("mount", id="mount"), pytest.param("local disk", id="control")])
 def test_a_file_that_is_there_can_be_linked_while_another_link_to_it_is_removed(lab, place):
@@ -109,7 +108,6 @@ def test_a_file_that_is_there_can_be_linked_while_another_link_to_it_is_removed(
     assert [int(program.finish().output) for program in programs] == [0, 0, 0]
 
 
-@pytest.mark.known_bug("known13", controls=["control"])
 @trigger("on the mount", "in a job")
 def test_fallocate_over_holes_meets_the_quota(lab, case):
     """P82, P199. The changelog says "use `fallocate` to find out whether a size fits". Over the holes of a file that has been
@@ -120,3 +118,23 @@ def test_fallocate_over_holes_meets_the_quota(lab, case):
     script = f"{': >' if case == 'control' else 'truncate -s 64M'} image; fallocate -l 64M image || exit 0; " \
              "head -c 64M /dev/urandom | dd of=image bs=1M iflag=fullblock conv=notrunc status=none"
     (client.run if case == "in a job" else client.plain)(script)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
+@pytest.mark.lab(leases=False)
+def test_a_read_only_view_of_the_mount_finds_a_colleagues_new_folder_with_mkdir(lab):
+    """As for a service with systemd's `ReadOnlyPaths=`, whose paths are the same as everybody's."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("mkdir d; touch d/other"), office.plain("ls d"), office.daemon("stop")
+    centre.plain("mkdir d/new"), office.daemon("start")
+    script = f"mount --bind -o ro {office.mount} {office.mount} && mkdir {office.mount}/d/new"
+    assert "File exists" in local(f"unshare -m sh -c '{script}'", "/", 1).errors
+
+
+@pytest.mark.parametrize("where", ["plain", "run"])
+def test_fallocate_counts_only_the_holes_in_its_range(lab, where):
+    ahead(f"quota set {lab.folder} / 4MiB")
+    run = getattr(lab.client("client"), where)
+    run("head -c 3M /dev/urandom >image && truncate -s 64M image && fallocate -l 3200K image")
+    for refused in "-l 5M", "--keep-size -o 64M -l 2M", "--zero-range -o 8M -l 2M":
+        assert "quota" in run(f"! fallocate {refused} image").errors

@@ -28,7 +28,6 @@ def test_a_lock_passes_on_though_its_holders_parent_has_logged_to_a_group_that_i
         lab.server(2, "start")
 
 
-@pytest.mark.known_bug("remnt5", controls=("control",))
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("first", ["bystander", "control"])
 def test_of_two_holders_the_one_whose_write_was_lost_is_told_at_its_unlock(lab, first):

@@ -58,7 +58,7 @@ def test_a_descriptor_reads_back_its_write_or_gives_an_error(lab, room):
 
 @pytest.mark.parametrize("written", ["table", "other"])
 def test_an_unlock_and_a_read_fail_after_a_returned_write_has_been_refused(lab, written):
-    """The disk fills while the write is on its way."""
+    """The disk fills while the write is on its way, and so does most of its reserve."""
     disks = OwnDisks(lab, {1: 400})
     ann, bob = lab.client("ann", settings=["syncfs_may_miss_writes = true"]), lab.client("bob")
     ann.plain("printf old | tee table other")
@@ -66,6 +66,24 @@ def test_an_unlock_and_a_read_fail_after_a_returned_write_has_been_refused(lab, 
     table, file = (ask(program, f'os.open("{name}", os.O_RDWR)') for name in ("table", written))
     ask(program, f"os.lockf({table}, os.F_LOCK, 0)"), ann.link("--cut")
     assert ask(program, f'os.pwrite({file}, b"new", 0)') == "3"
-    disks.fill(1, leaving=90 * MIB), await_refusal(bob), ann.link("--heal")
+    disks.fill(1, leaving=40 * MIB), await_refusal(bob), ann.link("--heal")
     assert [ask(program, call) for call in (f"os.lockf({table}, os.F_ULOCK, 0)", f"os.pread({file}, 3, 0)")] == ["ENOSPC", "EIO"]
     bob.plain(f"{PYTHON} -c 'import os; os.lockf(os.open(\"table\", os.O_RDWR), os.F_TLOCK, 0)'")
+
+
+@pytest.mark.parametrize("left, outcome", [(90, "saved"), (40, "set aside")])
+def test_a_write_that_returned_before_the_client_heard_of_the_full_disk_is_kept(lab, left, outcome):
+    """Its program ends without looking at `close`, as a shell does.
+
+    The reserve is 100 MiB, and takes such a write until half of it has gone."""
+    disks = OwnDisks(lab, {1: 400})
+    ann, bob = lab.client("ann", settings=["syncfs_may_miss_writes = true"]), lab.client("bob")
+    script = ann.start_plain(ASK, stdin=subprocess.PIPE)
+    draft = ask(script, 'os.open("draft", os.O_WRONLY | os.O_CREAT)')
+    ann.link("--cut")
+    assert ask(script, f'os.write({draft}, b"text")') == "4"
+    disks.fill(1, leaving=left * MIB), await_refusal(bob), ann.link("--heal")
+    script.finish(None)
+    kept = {"saved": (bob.mount / "draft").read_text(),
+            "set aside": "".join(file.read_text() for file in ann.folder.glob("state/set-aside/*"))}
+    assert kept == {"saved": "", "set aside": "", outcome: "text"}

@@ -16,7 +16,7 @@ namespace ahead::client {
 namespace {
 
 // By inode and device, each with its descriptor's path.
-using OpenFiles = std::map<std::pair<Ino, dev_t>, std::string>;
+using OpenFiles = std::multimap<std::pair<Ino, dev_t>, std::string>;
 
 std::optional<std::pair<Ino, dev_t>> file_at(const std::string& path) {
   // Without the flag, this would call the mount.
@@ -38,6 +38,30 @@ bool add_open_files(pid_t process, OpenFiles& files) {
     }
   }
   return true;
+}
+
+// The kernel's handle for a FUSE file begins with its node, and is made without a request.
+bool may_lead_to_node(const std::string& descriptor, uint64_t node) {
+  alignas(file_handle) char room[sizeof(file_handle) + MAX_HANDLE_SZ];
+  auto* const handle = new (room) file_handle{.handle_bytes = MAX_HANDLE_SZ};
+  int mount = 0;
+  if (name_to_handle_at(AT_FDCWD, descriptor.c_str(), handle, &mount, AT_SYMLINK_FOLLOW) != 0)
+    return errno != ENOENT;
+  uint32_t halves[2];
+  std::memcpy(halves, room + sizeof(file_handle), sizeof halves);
+  return (uint64_t{halves[0]} << 32 | halves[1]) == node;
+}
+
+std::optional<std::string> descriptor_of(const LostFile& file, const OpenFiles& open) {
+  for (auto [at, end] = open.equal_range({file.ino, file.device}); at != end; ++at) {
+    if (file.node == 0 || may_lead_to_node(at->second, file.node)) return at->second;
+  }
+  return std::nullopt;
+}
+
+bool leads_to(const std::string& descriptor, const LostFile& file) {
+  const auto found = file_at(descriptor);
+  return found && descriptor_of(file, {{*found, descriptor}});
 }
 
 // A file on another file system may pass for ours, which only guards more than is needed.
@@ -101,8 +125,6 @@ std::optional<uint32_t> status_number(pid_t thread, std::string_view label) {
   return std::strtoul(&(*status)[at + label.size()], nullptr, 10);
 }
 
-pid_t process_of(pid_t thread) { return pid_t(status_number(thread, "\nTgid:").value_or(thread)); }
-
 // The kernel lists a FUSE mount here for as long as anything is open on it, even once unmounted.
 bool may_be_in_use(dev_t device) {
   const std::string list = "/sys/class/bdi/";
@@ -112,16 +134,25 @@ bool may_be_in_use(dev_t device) {
 
 }  // namespace
 
+pid_t process_of(pid_t thread) { return pid_t(status_number(thread, "\nTgid:").value_or(thread)); }
+
+Lineage process_and_ancestors(pid_t thread) {
+  Lineage lineage;
+  for (pid_t at = process_of(thread); at > 0; at = parent_of(at)) lineage.push_back(at);
+  return lineage;
+}
+
 std::optional<uint64_t> start_of_living(pid_t process) {
   const Origin origin = origin_of(process);
   return origin.state == 'X' || origin.state == 'Z' ? std::nullopt : std::optional(origin.started);
 }
 
 std::string HeldLocks::note_of(LostFile file) const {
-  return concat(notes_folder_, "/", uint64_t(file.first), "-", file.second);
+  return concat(notes_folder_, "/", uint64_t(file.ino), "-", file.device,
+                file.node ? concat("-", file.node) : "");
 }
 
-void HeldLocks::begin(dev_t device) {
+void HeldLocks::begin(dev_t device, const std::function<uint64_t(Ino)>& former_node) {
   device_ = device;
   started_ = origin_of(::getpid()).started;
   if (const auto id = read_file("/proc/sys/kernel/random/boot_id")) boot_id_ = *id;
@@ -133,22 +164,30 @@ void HeldLocks::begin(dev_t device) {
   }
   const std::lock_guard lock(lost_mutex_);
   for (const std::string& name : *names) {
-    uint64_t ino = 0, old_device = 0;
-    if (std::sscanf(name.c_str(), "%" SCNu64 "-%" SCNu64, &ino, &old_device) != 2) continue;
+    uint64_t ino = 0, old_device = 0, node = 0;
+    if (std::sscanf(name.c_str(), "%" SCNu64 "-%" SCNu64 "-%" SCNu64, &ino, &old_device, &node) < 2)
+      continue;
+    LostFile file{Ino{ino}, old_device, node};
+    const std::string path = note_of(file);
     // The kernel uses a number again only once nothing is open on the old mount.
-    if (old_device == device) {
-      ::unlink(note_of({Ino{ino}, device}).c_str());
-    } else {
-      Lost& lost = lost_[{Ino{ino}, old_device}];
-      const Result<std::string> note = read_file(note_of({Ino{ino}, old_device}));
-      if (note && note->size() > boot_id_.size() && note->starts_with(boot_id_))
-        lost.oldest_taker = std::strtoull(&(*note)[boot_id_.size()], nullptr, 10);
+    if (old_device == device && !former_node) {
+      ::unlink(path.c_str());
+      continue;
     }
+    const Result<std::string> note = read_file(path);
+    if (old_device == device && node == 0) {
+      file.node = former_node(file.ino);
+      if (const Status kept = rename_path(path, note_of(file)); !kept)
+        log_warning("a restart may lift the fence of a lost lock: ", kept.error().message);
+    }
+    Lost& lost = lost_[file];
+    if (note && note->size() > boot_id_.size() && note->starts_with(boot_id_))
+      lost.oldest_taker = std::strtoull(&(*note)[boot_id_.size()], nullptr, 10);
   }
 }
 
 bool HeldLocks::may_hide(pid_t process, LostFile file, const Lost& lost) const {
-  if (lost.oldest_taker == UINT64_MAX || !may_be_in_use(file.second)) return false;
+  if (lost.oldest_taker == UINT64_MAX || !may_be_in_use(file.device)) return false;
   const Origin origin = origin_of(process);
   OpenFiles open;
   return origin.state != 'X' && origin.state != 'Z' && origin.started >= lost.oldest_taker &&
@@ -166,7 +205,7 @@ bool HeldLocks::family_may_hide(pid_t thread, LostFile file, const Lost& lost) c
   return false;
 }
 
-std::map<HeldLocks::LostFile, HeldLocks::Lost> HeldLocks::lost_files() const {
+std::map<LostFile, HeldLocks::Lost> HeldLocks::lost_files() const {
   const std::lock_guard lock(lost_mutex_);
   if (lost_.empty() || Clock::now() < next_search_) return lost_;
   std::optional<OpenFiles> all;
@@ -175,11 +214,11 @@ std::map<HeldLocks::LostFile, HeldLocks::Lost> HeldLocks::lost_files() const {
     const LostFile file = at->first;
     Lost& lost = at->second;
     const auto is_suspect = [&](pid_t process) { return may_hide(process, file, lost); };
-    bool is_open = file_at(lost.descriptor) == file || is_suspect(lost.suspect);
+    bool is_open = leads_to(lost.descriptor, file) || is_suspect(lost.suspect);
     if (!is_open) {
       if (!all) is_search_whole = add_open_files_of_all(all.emplace(), [](pid_t) { return true; });
-      is_open = all->contains(file);
-      if (is_open) lost.descriptor = all->at(file);
+      lost.descriptor = descriptor_of(file, *all).value_or("");
+      is_open = !lost.descriptor.empty();
     }
     if (!is_open) {
       const std::vector<pid_t> processes = all_processes();
@@ -262,7 +301,7 @@ std::vector<StreamId> HeldLocks::guards_of(pid_t thread, Ino but_for) const {
     if (!known || has_inode(open, file)) guards.push_back(stream);
   }
   if (std::ranges::any_of(lost, [&](const auto& one) {
-        return open.contains(one.first) || family_may_hide(thread, one.first, one.second);
+        return descriptor_of(one.first, open) || family_may_hide(thread, one.first, one.second);
       }))
     guards.push_back(kLost);
   return guards;
@@ -285,7 +324,20 @@ bool HeldLocks::has_lost_lock_below(pid_t supervisor) const {
     while (at > 0 && at != supervisor) at = parent_of(at);
     return at > 0;
   });
-  return std::ranges::any_of(lost, [&](const auto& one) { return open.contains(one.first); });
+  return std::ranges::any_of(
+      lost, [&](const auto& one) { return descriptor_of(one.first, open).has_value(); });
+}
+
+bool HeldLocks::has_lost_lock_on(Ino file, pid_t thread) const {
+  const auto is_of_file = [&](const auto& one) { return one.first.ino == file; };
+  if (const std::lock_guard lock(lost_mutex_); std::ranges::none_of(lost_, is_of_file))
+    return false;
+  OpenFiles open;
+  for (const pid_t process : process_and_ancestors(thread)) add_open_files(process, open);
+  return std::ranges::any_of(lost_files(), [&](const auto& one) {
+    return is_of_file(one) &&
+           (descriptor_of(one.first, open) || family_may_hide(thread, one.first, one.second));
+  });
 }
 
 void HeldLocks::note_ancestors(Ino file, pid_t taker) {

@@ -28,6 +28,19 @@ namespace ahead::client {
 
 // In clock ticks since the boot.
 std::optional<uint64_t> start_of_living(pid_t process);
+pid_t process_of(pid_t thread);
+// A process, its parent, and so on.
+using Lineage = std::vector<pid_t>;
+Lineage process_and_ancestors(pid_t thread);
+
+// A file on a dead mount, or as a shared host gave it to a user whose client it has since replaced.
+struct LostFile {
+  auto operator<=>(const LostFile&) const = default;
+
+  Ino ino{};
+  dev_t device = 0;
+  uint64_t node = 0;  // FUSE's number for it, in the second case
+};
 
 // For any thread.
 class HeldLocks {
@@ -38,7 +51,9 @@ class HeldLocks {
 
   explicit HeldLocks(std::string notes_folder) : notes_folder_(std::move(notes_folder)) {}
   // Reads the notes of earlier daemons, before the first request of the mount with this device.
-  void begin(dev_t device);
+  // A client that replaces another on that mount also takes over its notes, as those of lost locks.
+  // It gives the node by which that one's programs have a file open.
+  void begin(dev_t device, const std::function<uint64_t(Ino)>& former_node = {});
 
   void add(Ino file, StreamId stream);
   // After add(), and before the lock's taker is told that it has it.
@@ -57,6 +72,8 @@ class HeldLocks {
   std::vector<StreamId> guards_of_job(pid_t supervisor) const;
   // Whether a process of that job has a file open whose lock was lost with an earlier daemon.
   bool has_lost_lock_below(pid_t supervisor) const;
+  // Whether the thread's process, or one of its ancestors, has lost a lock on that very file so.
+  bool has_lost_lock_on(Ino file, pid_t thread) const;
   // After add(), while jobs are running.
   void note_ancestors(Ino file, pid_t taker);
   // Whether the thread's process, or one of its ancestors, can be seen to have it open.
@@ -86,9 +103,6 @@ class HeldLocks {
   bool end_job(StreamId stream, std::function<void()> wake);
 
  private:
-  // A file on a dead mount, by its inode and device.
-  using LostFile = std::pair<Ino, dev_t>;
-
   struct Lost {
     std::string descriptor;              // the path in /proc of one that has it open
     uint64_t oldest_taker = UINT64_MAX;  // its start, in clock ticks

@@ -83,6 +83,9 @@ Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
   // The sequencer may yet give an unsaved write a later time, so `stat` waits for it, as on NFS.
   // The kernel names a file when it asks only on behalf of a read or a seek.
   if (!request.is_self_access()) AHEAD_TRY(request.mount.share.await_earlier_writes(ino_of(node)));
+  if (file &&
+      request.mount.share.client().held_locks().has_lost_lock_on(ino_of(node), request.thread))
+    return Error{EIO};
   if (!file && node != kByInodeNode) request.mount.handles.drain(ino_of(node));
   struct stat status = by_inode_status();
   if (node != kByInodeNode) {
@@ -284,6 +287,7 @@ Result<struct stat> status_of(Request& request, const Inode& inode) {
   AHEAD_TRY(shown);
   if (open) open->lookers.note_size_given(shown->size);
   if (inode.is_file()) request.mount.handles.note_size_given(inode.ino, shown->size);
+  request.mount.unlinks.await_counting(*shown, request.thread);
   return to_stat(*shown, 0);
 }
 

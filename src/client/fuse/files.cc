@@ -20,6 +20,8 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   if ((file->lock_owner != 0 || !(*handle)->direct) &&
       (*handle)->inode->has_lost_writes_of((*handle)->id))
     return Error{EIO};
+  if (request.mount.share.client().held_locks().has_lost_lock_on(ino_of(number), request.thread))
+    return Error{EIO};
   // Only before a read from the page cache does the kernel ask for the file's attributes.
   if (file->lock_owner != 0) AHEAD_TRY((*handle)->inode->keep_fresh());
   const auto busy = (*handle)->inode->lookers.note_busy_page();
@@ -110,22 +112,18 @@ Guards guards_of_write(Request& request, Handle& handle, bool from_mapping) {
   const std::lock_guard lock(handle.mutex);
   const pid_t writer = from_mapping ? handle.writer : request.thread;
   if (writer != handle.writer || handle.guards_generation != locks.generation()) {
-    handle.writer = writer;
+    if (std::exchange(handle.writer, writer) != writer) handle.lineage.clear();
     handle.guards_generation = locks.generation();
     handle.guards = locks.guards_of(writer, handle.inode->ino());
   }
   return handle.guards;
 }
 
-std::optional<WriteCall> call_of_write(Request& request, Handle& handle) {
-  std::unique_lock lock(handle.mutex);
-  std::optional<Caller> caller = std::exchange(handle.last_caller, std::nullopt);
-  lock.unlock();
-  if (!caller || caller->thread() != request.thread) caller.emplace(request.thread);
-  std::optional<WriteCall> call = caller->write_call();
-  lock.lock();
-  handle.last_caller = std::move(caller);
-  return call;
+// Of the writer that guards_of_write() has noted. It may have ended by the time of an unlock.
+Lineage lineage_of_writer(Handle& handle) {
+  const std::lock_guard lock(handle.mutex);
+  if (handle.lineage.empty()) handle.lineage = process_and_ancestors(handle.writer);
+  return handle.lineage;
 }
 
 // Of a mapping's pages, this takes only what has been stored: see user_pages.h.
@@ -168,7 +166,8 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
     const bool will_be_awaited = file->writepage || (file->flags & O_DSYNC) || has_asked_to_wait;
     const auto barrier = will_be_awaited ? nullptr : barriers.barrier_for_a_write();
     if (barrier) barrier_node = barrier->node;
-    const auto call = file->writepage ? std::nullopt : call_of_write(request, handle);
+    if (!file->writepage) handle.last_writer = request.thread;
+    const auto call = file->writepage ? std::nullopt : Caller(request.thread).write_call();
     const bool opened_to_append = (file->flags & O_APPEND) && !file->writepage;
     // It is RWF_NOAPPEND, which Linux itself refuses so before 6.9. To take it at its word would
     // put an ordinary append over a colleague's bytes, were we ever wrong about the kernel's size.
@@ -177,6 +176,8 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
       return Error{EOPNOTSUPP};
     const bool may_be_append = !call && !file->writepage && !opened_to_append &&
                                handle.inode->possible_sizes.contains(offset);
+    const Guards guards = guards_of_write(request, handle, file->writepage);
+    const bool is_under_lock = !guards.empty() || handle.inode->has_locks();
     taken =
         take_write(request, handle,
                    {.offset = static_cast<uint64_t>(offset),
@@ -185,10 +186,11 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
                     .paged = !handle.direct || file->writepage,
                     .data = {bytes, size},
                     .thread = file->writepage ? 0 : request.thread,
+                    .lineage = is_under_lock ? lineage_of_writer(handle) : Lineage{},
                     .barrier = barrier,
                     .handle = handle.id,
                     .receipt = will_be_awaited || barriers.must_writes_wait() ? nullptr : &receipt},
-                   call, guards_of_write(request, handle, file->writepage));
+                   call, guards);
     if (taken && guard) guard->note_taken();
   }
   // After EINTR the thread may be in its next call already. Only one that is killed gets that in
@@ -243,10 +245,19 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   if (!file->writepage && node_at(node) == own_node(mount, inode.ino()))
     guard.emplace(inode.stale_pages, offset, std::string_view(bytes, size));
   SpoolReceipt receipt;
+  const uint64_t losses = inode.losses();
   Status taken =
       write_part(request, **handle, bytes, size, offset, file, guard ? &*guard : nullptr, receipt);
   page_turn = {};
   MountState& first = *mount.all_users().front();
+  // The kernel would give a page's error to whoever next closes the file, and not tell us of that
+  // close, which ends their locks. So it is for msync, fsync, close and syncfs to report.
+  if (!taken && file->writepage) {
+    inode.note_lost_pages((*handle)->id, losses, taken.error().code);
+    if (const auto barrier = first.sync_barriers.barrier_for_a_write())
+      barrier->error = taken.error().code;
+    taken = {};
+  }
   auto found = taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
   if (found.is_unsure && !(*handle)->direct && !found.last_page_is_free)
     found = guard->look_again(first.session, node).value_or(found);
@@ -291,7 +302,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   const auto found = request.mount.handles.find(file->fh);
   AHEAD_TRY(found);
   Handle& handle = **found;
-  handle.is_new = false;
+  handle.is_new = handle.may_be_kernels = false;
   handle.last_closer = request.thread;
   // The kernel names an owner by an address, which the next process may get as soon as this ends.
   const LockOwner owner{file->lock_owner};
@@ -316,7 +327,10 @@ Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
   AHEAD_TRY(handle);
   // The kernel sends this at the end of a synchronous write, whose bytes have been taken. After
   // EINTR, its caller would write them again.
-  if (!(*handle)->writes_synchronously) AHEAD_TRY(request.set_interruptible(Interruptible::yes));
+  if (!(*handle)->writes_synchronously) {
+    AHEAD_TRY(request.set_interruptible(Interruptible::yes));
+    if (!(*handle)->keeps_locks) request.note_file_lock();  // a job waits out any outage
+  }
   (*handle)->inode->end_call(request.thread);
   // A job does this as it locks the file, and must then find what others on this machine have
   // written.
@@ -345,7 +359,8 @@ Status release(Request& request, fuse_ino_t, fuse_file_info* file) {
   if (releasing) std::ignore = release_locks(request.mount, **handle, std::nullopt);
   releasing.reset();
   if ((*handle)->writes) {
-    if ((*handle)->last_caller) (*handle)->inode->end_call((*handle)->last_caller->thread());
+    if (const pid_t writer = (*handle)->last_writer; writer >= 0)
+      (*handle)->inode->end_call(writer);
     (*handle)->inode->drain();
   }
   request.mount.handles.close((*handle)->id);

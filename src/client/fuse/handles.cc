@@ -28,7 +28,7 @@ void Handles::close(HandleId id) {
   if (const auto closed = handles_.extract(id)) {
     const Handle& handle = *closed.mapped();
     handle.inode->size_floor.note_awake(id);
-    if (handle.drop) finish_drop(*handle.drop);
+    if (handle.drop && !handle.may_be_kernels) finish_drop(*handle.drop);
     if (handle.writes) written_.erase(written_.find(handle.inode->ino()));
   }
   // An inode can outlive its last handle by a request or a verdict, so sweep for the dead.
@@ -141,7 +141,8 @@ void Handles::drain_each(const std::function<bool(Ino)>& is_needed) {
     drain_unless_cut_off(*open, [&] { return is_needed(open->ino()); });
 }
 
-Status Handles::drain_for_release(Ino locked, StreamId guard, pid_t releaser) {
+Status Handles::drain_for_release(Ino locked, StreamId guard, pid_t thread,
+                                  const std::function<Releaser()>& releaser) {
   Client& client = share_.client();
   Status saved;
   for (const auto& open : open_inodes()) {
@@ -150,16 +151,17 @@ Status Handles::drain_for_release(Ino locked, StreamId guard, pid_t releaser) {
     if (open->ino() == locked || open->has_unsaved_under(guard)) are_holders.insert(true);
     for (const pid_t writer : open->unsaved_writers()) {
       if (!are_holders.contains(true))
-        are_holders.insert(client.held_locks().is_holder(writer, locked, releaser));
+        are_holders.insert(client.held_locks().is_holder(writer, locked, thread));
     }
+    Status awaited;
     if (are_holders.contains(true)) {
       open->drain();
-      if (saved) saved = open->report_loss_since(losses, {});
+      awaited = open->report_loss_since(losses, {});
     } else if (are_holders.contains(std::nullopt)) {
       // What a dead stranger has left for a volume that is down must not hold up every lock.
       drain_unless_cut_off(*open, [&] { return client.down_alone_for(open->ino()).count() == 0; });
     }
-    if (Status earlier = open->report_loss_under(guard); saved) saved = earlier;
+    if (Status own = open->report_loss_under(guard, releaser).value_or(awaited); saved) saved = own;
   }
   return saved;
 }

@@ -37,6 +37,9 @@ struct Handle {
   std::shared_ptr<OpenInode> inode;
   std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it runs, or could be mapped for writing
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
+  // To ask for a file's flags, the kernel opens it by itself. It then drops no pages, and sends no
+  // FLUSH.
+  std::atomic<bool> may_be_kernels = false;
   std::shared_ptr<PageKeeper::Grip> grip;  // if it reads and writes
   std::shared_ptr<void> writing;           // see Client::note_writer
   bool reads = false, writes = false;
@@ -44,9 +47,10 @@ struct Handle {
   std::atomic<bool> is_execves = false;
   std::atomic<bool> has_outlived_opener = false;
   std::atomic<pid_t> opener = 0, last_closer = 0;
-  std::atomic<bool> is_new = false;  // its open made the file, and nobody has closed it yet
-  bool keeps_locks = false;          // at its close: see kKeepsLocks
-  bool direct = false;               // its writes pass by the page cache
+  std::atomic<pid_t> last_writer = -1;  // of a call, not a page
+  std::atomic<bool> is_new = false;     // its open made the file, and nobody has closed it yet
+  bool keeps_locks = false;             // at its close: see kKeepsLocks
+  bool direct = false;                  // its writes pass by the page cache
   std::atomic<bool> writes_synchronously = false;  // it has, as with O_SYNC or RWF_SYNC
   // Any later loss fails it for good: were it reported once, a child's close could swallow it.
   uint64_t earlier_losses = 0;
@@ -58,7 +62,7 @@ struct Handle {
   // The thread that opened it or wrote last, and its guards as of that generation of HeldLocks.
   pid_t writer = 0;
   Guards guards;
-  std::optional<Caller> last_caller;  // kept, as it has a file of /proc open
+  Lineage lineage;  // of `writer`, if it has written under a lock
   // The threads whose writes may be unsaved, each with the count of `write_count` at its last.
   std::map<pid_t, uint64_t> unsaved_writers;
   std::unordered_set<pid_t> waiting_writers;  // see kSaveEachWrite
@@ -96,8 +100,9 @@ class Handles {
   void drain(Ino ino);
   std::vector<std::shared_ptr<OpenInode>> open_inodes();
   // Waits for the writes to other files that count on this lock, or that its holders made earlier.
-  // Fails if any of those, or of the locked file's, have been lost.
-  Status drain_for_release(Ino locked, StreamId guard, pid_t releaser);
+  // Fails if any of those, or of the locked file's, have been lost, and are no other holder's.
+  Status drain_for_release(Ino locked, StreamId guard, pid_t thread,
+                           const std::function<Releaser()>& releaser);
   // These two are for each inode that is open, but while some servers do not answer, only for those
   // that are needed.
   void drain_each(const std::function<bool(Ino)>& is_needed);

@@ -4,17 +4,61 @@
 #include "client/fuse/operations.h"
 #include "fs/blocks.h"
 #include "fs/content/walk.h"
+#include "fs/holes.h"
 
 namespace ahead::client::mount {
 namespace {
 
-// Holes are free and nothing is ever reserved, so to allocate is only to make the file long enough.
+// The room that the file would gain if those of its holes were filled that lie in the range.
+Result<uint64_t> hole_bytes_in(Client& client, const Inode& file, uint64_t start, uint64_t end) {
+  end = std::min(end, file.size);
+  if (start >= end || file.hole_blocks == 0) return uint64_t{0};
+  uint64_t holes = blocks_in(end) - start / kBlockBytes;
+  TreeWalk walk(file.content, file.size, start, end - start);
+  while (const std::optional<TreeNode> node = walk.next()) {
+    if (node->height == 0) {
+      holes--;
+      continue;
+    }
+    const Result<std::string> index = client.chunk(file, node->hash, std::max(start, node->offset));
+    AHEAD_TRY(index);
+    walk.enter(*node, *index);
+  }
+  return std::min(holes, file.hole_blocks) * kBlockBytes;
+}
+
+// The servers charge a file for growing by fallocate, but not for its holes, nor beyond its end.
+Status check_room(Request& request, Ino ino, uint64_t start, uint64_t end, bool keeps_size) {
+  Share& share = request.mount.share;
+  request.mount.handles.drain(ino);
+  for (;;) {
+    const Result<Inode> file = share.inode(ino);
+    AHEAD_TRY(file);
+    const Result<uint64_t> holes = hole_bytes_in(share.client(), *file, start, end);
+    if (!holes && holes.error().code == ESTALE) continue;
+    AHEAD_TRY(holes);
+    const uint64_t growth = end - std::clamp(file->size, keeps_size ? start : 0, end);
+    if (*holes == 0 && (!keeps_size || growth == 0)) return {};
+    const Result<Space> space = share.space(ino);
+    AHEAD_TRY(space);
+    if (*holes + growth <= space->free_bytes) return {};
+    return Error{*holes + growth > share.client().room_in(ino).value_or(UINT64_MAX) ? EDQUOT
+                                                                                    : ENOSPC};
+  }
+}
+
+// Nothing is ever reserved, so to allocate is to see that there is room, and to make the file long
+// enough.
 Status allocate(Request& request, fuse_ino_t node, int mode, off_t offset, off_t length,
                 fuse_file_info*) {
   constexpr int kZeroes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if (mode & ~(kZeroes | FALLOC_FL_KEEP_SIZE)) return Error{EOPNOTSUPP};
   const Ino ino = ino_of(node);
   const uint64_t start = offset, count = length;
+  if (!(mode & FALLOC_FL_PUNCH_HOLE)) {
+    if (start + count > kMaxFileSize) return Error{EFBIG};
+    AHEAD_TRY(check_room(request, ino, start, start + count, mode & FALLOC_FL_KEEP_SIZE));
+  }
   std::vector<Mutation> changes;
   if (mode & kZeroes) {
     changes.push_back({.verb = Verb::zero, .ino = ino, .offset = start, .length = count});

@@ -85,6 +85,18 @@ Status show_other_users_stores(MountState& mount) {
   return {};
 }
 
+// Whoever takes a lock of an open file may be a helper, as in `flock 3`. So its opener counts.
+Releaser releaser_of(MountState& mount, OpenInode& inode, LockOwner released, pid_t thread) {
+  Releaser releaser{.own = {process_of(thread)}};
+  for (const auto& [owner, through] : inode.lock_owners()) {
+    pid_t process = owner.flock ? 0 : inode.process_of(owner.id);
+    if (const auto handle = mount.handles.find(uint64_t(through)); handle && process == 0)
+      process = process_of((*handle)->opener);
+    (owner.id == released.id ? releaser.own : releaser.others).insert(process);
+  }
+  return releaser;
+}
+
 // A lock is released, or weakened, only after its holder's writes. They are in other streams, and
 // could otherwise be missed by the next holder, or land on top of that one's.
 //
@@ -92,11 +104,13 @@ Status show_other_users_stores(MountState& mount) {
 // a lock stands for all that is open: the writes and then the pages are saved. If the pages cannot
 // be, the lock is lost, since SQLite ignores an error from its unlock.
 Status save_guarded(MountState& mount, const OpenInode::LockTurn* turn, Handle& handle,
-                    pid_t releaser, bool is_mapped, uint64_t last_jobs_batch = UINT64_MAX) {
+                    LockOwner owner, pid_t releaser, bool is_mapped,
+                    uint64_t last_jobs_batch = UINT64_MAX) {
   OpenInode& inode = *handle.inode;
   Status saved;
   if (const std::optional<StreamId> guard = inode.guard()) {
-    saved = mount.handles.drain_for_release(inode.ino(), *guard, releaser);
+    saved = mount.handles.drain_for_release(
+        inode.ino(), *guard, releaser, [&] { return releaser_of(mount, inode, owner, releaser); });
     HeldLocks& held = mount.share.client().held_locks();
     const uint64_t last = std::min(last_jobs_batch, held.last_batch());
     // Such a batch may itself be waiting for the kept lock, which only this turn can give back.
@@ -126,7 +140,7 @@ Status release_all_of(MountState& mount, const OpenInode::LockTurn& turn, Handle
   if (!inode.holds_locks(owner)) return {};
   const Mutation unlock = whole_unlock(inode.ino(), owner);
   stop_guarding_if_last(mount, turn, inode, unlock);
-  Status saved = save_guarded(mount, &turn, handle, releaser, is_mapped, last_jobs_batch);
+  Status saved = save_guarded(mount, &turn, handle, owner, releaser, is_mapped, last_jobs_batch);
   AHEAD_TRY(inode.lock(turn, unlock, handle.id, {}));
   return saved;
 }
@@ -149,7 +163,7 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   if (!takes && !is_first) stop_guarding_if_last(mount, turn, inode, lock);
   Status saved;
   if (!is_first && lock.mode != F_WRLCK)
-    saved = save_guarded(mount, &turn, handle, request.thread, is_mapped && !takes);
+    saved = save_guarded(mount, &turn, handle, owner, request.thread, is_mapped && !takes);
   // An unlock is made even so, since its caller will hardly try again.
   if (takes) AHEAD_TRY(saved);
   Status taken = inode.lock(turn, lock, handle.id, guards);
@@ -295,6 +309,8 @@ Status test_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file,
     const struct flock none = {.l_type = F_UNLCK};
     return request.reply(fuse_reply_lock, &none), Status();
   }
+  // From Linux 6.5 on, F_OFD_GETLK asks so for the open file's own locks. Earlier ones refuse it.
+  if (range->l_type == F_UNLCK) return Error{EINVAL};
   const auto held = (*handle)->inode->test_lock(
       lock_request(node, range_owner(request, **handle, *file), *range));
   AHEAD_TRY(held);
@@ -357,7 +373,7 @@ Status warn_of_last_close(Request& request, Handle& handle) {
     return {};
   if (mount.share.client().is_cut_off()) return {};
   // Otherwise the release would come late.
-  Status saved = save_guarded(mount, nullptr, handle, request.thread, false);
+  Status saved = save_guarded(mount, nullptr, handle, {uint64_t(handle.id)}, request.thread, false);
   inode.warn_of_release(handle.id, 2 * mount.share.client().round_trip() + kSecond / 2);
   return saved;
 }

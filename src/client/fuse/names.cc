@@ -243,6 +243,7 @@ Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const cha
 template <uint32_t flags>
 Status remove_name(Request& request, fuse_ino_t folder, const char* name) {
   if (request.is_self_access()) return request.mount.echoes.admit();
+  request.unlinking = request.mount.unlinks.begin(request.thread, ino_of(folder), name);
   AHEAD_TRY(request.change(
       {{.verb = Verb::remove, .flags = flags, .folder = ino_of(folder), .name = name}}));
   if (flags & Mutation::kFolder) request.mount.dentries.removed({ino_of(folder), name});
@@ -257,6 +258,8 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
   if (folder != to_folder) request.note_move_lock(ino_of(folder));
   AHEAD_TRY(save_before_moving(request, ino_of(folder), name));
   if (flags & RENAME_EXCHANGE) AHEAD_TRY(save_before_moving(request, ino_of(to_folder), to_name));
+  if (flags == 0)
+    request.unlinking = request.mount.unlinks.begin(request.thread, ino_of(to_folder), to_name);
   AHEAD_TRY(request.change({{.verb = Verb::rename,
                              .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                       (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),

@@ -228,6 +228,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   if (write.barrier) unsent_.barriers.insert(std::exchange(write.barrier, nullptr));
   unsent_.handles.insert(write.handle);
   unsent_.writers.insert(write.thread);
+  unsent_.lineages.insert(std::exchange(write.lineage, {}));
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
   const bool continues = last && last->append == write.append && end_of(*last) == write.offset &&
                          last->may_be_append == write.may_be_append &&
@@ -424,6 +425,7 @@ void OpenInode::send(Parcel& parcel, bool pipelined) {
   if (parcel.times) steps.add(*parcel.times);
   Batch batch =
       stream_->next(std::move(steps), {parcel.guards.begin(), parcel.guards.end()}, pipelined);
+  batch.has_returned = std::ranges::any_of(parcel.writes, &Write::is_spooled);
   // A version that is too old only makes the batch expire when it need not.
   if (Inode saved; !pipelined)
     next_version_ = share_.cache().find_inode(ino_, saved) ? saved.content_version : 0;
@@ -501,19 +503,6 @@ void OpenInode::look_for_holes() {
   budget_.count_batches(-1);
 }
 
-bool OpenInode::abandon(HandleId handle, uint64_t batches) {
-  const Lock lock(mutex_);
-  const size_t later = std::min<size_t>(parcels_sent_ - batches, sent_.size());
-  const auto first = sent_.begin(), last = sent_.end() - static_cast<ptrdiff_t>(later);
-  if (std::any_of(first, last, [](const Parcel& one) { return Clock::now() < one.expired_by; }))
-    return false;
-  for (auto parcel = first; parcel != last; ++parcel) {
-    for (Write& write : parcel->writes) write.is_abandoned |= write.handle == handle;
-    parcel->are_times_abandoned |= parcel->handles.contains(handle);
-  }
-  return true;
-}
-
 void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
   const Lock lock(mutex_);
   const bool would_overwrite = verdict && !passed(*verdict) && first_error(*verdict) == EEXIST;
@@ -538,6 +527,9 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
     } else if (!verdict->conflicts.empty()) {  // one that was skipped keeps the first error
       loss_error_ = would_overwrite ? ESTALE : first_error(*verdict) ?: EIO;
     }
+    // Only `close` may tell of that, and a shell takes no notice.
+    if (loss_error_ == ENOSPC || loss_error_ == EDQUOT)
+      set_aside({&parcel}, "the share had no room for them");
     set_aside({&parcel}, "their writer has gone, and the servers have refused them",
               [](const Write& write) { return write.is_abandoned; });
     note_loss(parcel);

@@ -54,6 +54,7 @@ struct Write {
   bool paged = false;  // the kernel may have split it at the end of a page
   std::string data;
   pid_t thread = 0;  // whose call this is, or a part of; 0 for the pages of a mapping
+  Lineage lineage;   // of its writer, if it is made under a lock
   Time time = 0;
   uint32_t flags = 0;                    // Mutation::kUnfinished and kContinues
   std::shared_ptr<SyncBarrier> barrier;  // which its batch takes over
@@ -68,6 +69,14 @@ struct LockOwner {
   bool flock = false;
 
   auto operator<=>(const LockOwner&) const = default;
+};
+
+// The processes behind a lock that is being released, and behind the file's other locks.
+struct Releaser {
+  // Whether that writer is nearer kin to another holder, who is then the one to hear of its losses.
+  bool leaves_to_others(const Lineage& writer) const;
+
+  std::set<pid_t> own, others;
 };
 
 // The request that releases all of an owner's locks.
@@ -134,8 +143,12 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   uint64_t losses(bool only_writes = false);
   Status report_loss_since(uint64_t losses, HandleId handle, bool only_writes = false);
   bool has_lost_writes_of(HandleId handle);
-  // Once for each loss of writes that were made under that stream's locks.
-  Status report_loss_under(StreamId locks);
+  // Counts a loss, unless one has been counted since losses() gave `earlier_losses`.
+  void note_lost_pages(HandleId handle, uint64_t earlier_losses, int error);
+  // Once for each loss of writes that were made under that stream's locks. Nothing if there is
+  // none, and success if all are for other holders to hear of.
+  std::optional<Status> report_loss_under(StreamId locks,
+                                          const std::function<Releaser()>& releaser);
   // An fsync of that handle has failed, so its program knows, and needs no copy of what was lost.
   void note_told_of_loss(HandleId handle);
   // The name that it was last opened by, or given on this mount. It may have lost that since.
@@ -176,6 +189,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // Ends early if a lock is released on this client.
   void wait_for_unlock(std::chrono::nanoseconds at_most);
   std::vector<LockOwner> lock_owners(HandleId taken_through);
+  std::map<LockOwner, HandleId> lock_owners();
   bool holds_locks(LockOwner owner);
   bool ends_last_lock(const LockTurn&, const Mutation& request);
   // The stream that holds the locks, if there are any and they are not known to be lost.
@@ -213,6 +227,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     std::set<StreamId> guards;
     std::set<HandleId> handles;
     std::set<pid_t> writers;
+    std::set<Lineage> lineages;
     std::vector<std::shared_ptr<void>> jobs_held_up;  // see HeldLocks
     std::optional<std::shared_ptr<void>> note;        // see Client::note_unsaved_writes
     std::set<std::shared_ptr<SyncBarrier>> barriers;
@@ -303,9 +318,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   std::optional<Version> paged_version_;  // see note_pages_show
   std::set<HandleId> robbed_;             // whose abandoned writes have been dropped
   std::set<HandleId> losers_;             // whose writes were in a lost batch
-  std::multimap<HandleId, std::string> copies_;  // set aside, with only that handle's writes
-  std::set<StreamId> lost_under_;                // see report_loss_under
-  Guards guards_;                                // of the latest call
+  std::multimap<HandleId, std::string> copies_;       // set aside, with only that handle's writes
+  std::map<StreamId, std::set<Lineage>> lost_under_;  // see report_loss_under
+  Guards guards_;                                     // of the latest call
   uint64_t losses_ = 0;
   uint64_t fenced_losses_ = 0;  // those of them that came of another file's lock
   int loss_error_ = EIO;

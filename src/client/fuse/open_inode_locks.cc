@@ -314,6 +314,11 @@ std::vector<LockOwner> OpenInode::lock_owners(HandleId taken_through) {
   return owners;
 }
 
+std::map<LockOwner, HandleId> OpenInode::lock_owners() {
+  const Lock lock(mutex_);
+  return lock_owners_;
+}
+
 bool OpenInode::holds_locks(LockOwner owner) {
   const Lock lock(mutex_);
   return lock_owners_.contains(owner);

@@ -94,6 +94,19 @@ void OpenInode::note_told_of_loss(HandleId handle) {
   }
 }
 
+bool OpenInode::abandon(HandleId handle, uint64_t batches) {
+  const Lock lock(mutex_);
+  const size_t later = std::min<size_t>(parcels_sent_ - batches, sent_.size());
+  const auto first = sent_.begin(), last = sent_.end() - static_cast<ptrdiff_t>(later);
+  if (std::any_of(first, last, [](const Parcel& one) { return Clock::now() < one.expired_by; }))
+    return false;
+  for (auto parcel = first; parcel != last; ++parcel) {
+    for (Write& write : parcel->writes) write.is_abandoned |= write.handle == handle;
+    parcel->are_times_abandoned |= parcel->handles.contains(handle);
+  }
+  return true;
+}
+
 void OpenInode::lose_stream(Parcel* failed) {
   if (!stream_) return;
   std::vector<Parcel*> lost = unsaved_parcels();
@@ -111,8 +124,11 @@ void OpenInode::note_loss(const Parcel& parcel) {
   if (parcel.spooled) parcel.spooled->discard();
   for (const auto& barrier : parcel.barriers) barrier->error = loss_error_;
   losers_.insert(parcel.handles.begin(), parcel.handles.end());
-  lost_under_.insert(parcel.guards.begin(), parcel.guards.end());
-  if (!parcel.writes.empty() && stream_ && !lock_owners_.empty()) lost_under_.insert(stream_->id);
+  std::set<StreamId> locks = parcel.guards;
+  if (stream_ && !lock_owners_.empty()) locks.insert(stream_->id);
+  for (const StreamId one : locks) {
+    for (const Lineage& writer : parcel.lineages) lost_under_[one].insert(writer);
+  }
   if (!parcel.writes.empty() && !loss_note_) loss_note_ = share_.client().note_lossy_file(ino_);
 }
 
@@ -153,9 +169,30 @@ bool OpenInode::has_lost_writes_of(HandleId handle) {
   return robbed_.contains(handle) || losers_.contains(handle);
 }
 
-Status OpenInode::report_loss_under(StreamId locks) {
+bool Releaser::leaves_to_others(const Lineage& writer) const {
+  const auto nearest = std::ranges::find_if(
+      writer, [&](pid_t process) { return own.contains(process) || others.contains(process); });
+  return nearest != writer.end() && !own.contains(*nearest);
+}
+
+std::optional<Status> OpenInode::report_loss_under(StreamId locks,
+                                                   const std::function<Releaser()>& releaser) {
+  if (const Lock lock(mutex_); !lost_under_.contains(locks)) return std::nullopt;
+  const Releaser asker = releaser();
   const Lock lock(mutex_);
-  return lost_under_.erase(locks) ? Error{loss_error_} : Status();
+  std::set<Lineage>& writers = lost_under_[locks];
+  const size_t own =
+      std::erase_if(writers, [&](const Lineage& one) { return !asker.leaves_to_others(one); });
+  if (writers.empty()) lost_under_.erase(locks);
+  return own > 0 ? Error{loss_error_} : Status();
+}
+
+void OpenInode::note_lost_pages(HandleId handle, uint64_t earlier_losses, int error) {
+  const Lock lock(mutex_);
+  losers_.insert(handle);
+  if (losses_ != earlier_losses) return;
+  losses_++;
+  loss_error_ = error;
 }
 
 Status OpenInode::report_loss_since(uint64_t losses, HandleId handle, bool only_writes) {

@@ -88,6 +88,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   request.mount.echoes.note_opened(request.thread);
   handle->advisory_lock = std::move(*locked);
   handle->runs = handle->is_execves = file.flags & kOpenedToExecute;
+  handle->may_be_kernels = file.flags == O_RDONLY;  // others have O_LARGEFILE at least, as a rule
   handle->writer = handle->opener = request.thread;
   handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks && may_open_by_number(request);
   if (handle->writes) {

@@ -36,7 +36,7 @@ void Interrupts::add(Request& request) {
 }
 
 void Interrupts::remove(Request& request) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard looking(looking_), lock(mutex_);
   requests_.erase(&request);
 }
 
@@ -44,7 +44,15 @@ void Interrupts::watch(std::stop_token stop) {
   std::unique_lock lock(mutex_);
   while (added_.wait(lock, stop, [this] { return !requests_.empty(); })) {
     added_.wait_for(lock, stop, 50ms, [] { return false; });
-    std::erase_if(requests_, [](Request* request) { return request->try_to_abandon(); });
+    lock.unlock();
+    const std::lock_guard looking(looking_);
+    lock.lock();
+    for (Request* const request : std::set(requests_)) {
+      lock.unlock();
+      const bool is_answered = request->try_to_abandon();
+      lock.lock();
+      if (is_answered) requests_.erase(request);
+    }
     if (stop.stop_requested()) return;
   }
 }
@@ -73,7 +81,7 @@ Request::Request(fuse_req_t request, MountState& user, Interruptible interruptib
 }
 
 Request::~Request() {
-  if (interrupted_ || moves_in_ != Ino::none) mount.interrupts.remove(*this);
+  if (interrupted_ || moves_in_ != Ino::none || holds_file_lock_) mount.interrupts.remove(*this);
 }
 
 Walk& Request::walk() {
@@ -97,9 +105,22 @@ void Request::note_move_lock(Ino folder) {
   mount.interrupts.add(*this);
 }
 
+void Request::note_file_lock() {
+  holds_file_lock_ = true;
+  mount.interrupts.add(*this);
+}
+
+bool Request::holds_up_killed_writer() {
+  if (!holds_file_lock_ || Clock::now() < next_look_for_waiters_ ||
+      !mount.share.client().is_cut_off())
+    return false;
+  next_look_for_waiters_ = Clock::now() + 1s;
+  return is_awaited_by_killed_writer(mount.self_access.device(), ino_of(node), thread);
+}
+
 bool Request::holds_up_other_moves() {
   constexpr auto kLongerThanAnElection = 6s;  // beyond the seconds before an outage is known
-  if (moves_in_ == Ino::none || Clock::now() < next_look_for_moves_ ||
+  if (moves_in_ == Ino::none || Clock::now() < next_look_for_waiters_ ||
       mount.share.client().down_alone_for(moves_in_) < kLongerThanAnElection)
     return false;
   // One that would then wait for the same servers gains nothing.
@@ -107,7 +128,7 @@ bool Request::holds_up_other_moves() {
     const Ino place = place_of_rename(mount, renamer);
     return place != Ino::none && mount.share.client().down_alone_for(place) == 0s;
   });
-  if (!is_awaited) next_look_for_moves_ = Clock::now() + 1s;
+  if (!is_awaited) next_look_for_waiters_ = Clock::now() + 1s;
   return is_awaited;
 }
 
@@ -168,6 +189,7 @@ bool Request::try_to_abandon() {
   Client& client = mount.share.client();
   const uint64_t signals = interrupted_ ? pending_signals(thread) : 0;
   const bool is_in_the_way = holds_up_other_moves();
+  const bool keeps_the_dead = holds_up_killed_writer();
   std::unique_lock lock(mutex_);
   const Interruptible now = interruptible_;
   if (now == Interruptible::no || (now == Interruptible::when_cut_off && !client.is_cut_off()) ||
@@ -176,7 +198,7 @@ bool Request::try_to_abandon() {
   const bool may_stop =
       now != Interruptible::if_killed &&
       Clock::now() - started > 2s + 4 * std::chrono::nanoseconds(client.round_trip());
-  if (!is_in_the_way && !ends_wait(signals, may_stop)) return false;
+  if (!is_in_the_way && !keeps_the_dead && !ends_wait(signals, may_stop)) return false;
   if (unsaved_) {
     OpenInode& file = *unsaved_->inode;
     if (!unsaved_batches_) unsaved_batches_ = file.send_now();

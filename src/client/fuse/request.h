@@ -13,6 +13,7 @@
 #include "client/fuse/handles.h"
 #include "client/fuse/narrow_numbers.h"
 #include "client/fuse/reader_throttle.h"
+#include "client/fuse/unlinks.h"
 #include "client/fuse/walk.h"
 #include "client/fuse/watchers.h"
 
@@ -43,7 +44,9 @@ class Interrupts {
  private:
   void watch(std::stop_token stop);
 
-  std::mutex mutex_;
+  // libfuse holds a request's lock while it calls add(), and the watcher takes that lock to answer.
+  // So it answers under the first of these alone, which only keeps the requests from ending.
+  std::mutex looking_, mutex_;
   std::condition_variable_any added_;
   std::set<Request*> requests_;
   std::jthread watcher_;
@@ -69,6 +72,7 @@ struct MountState {
   Interrupts interrupts;
   NarrowNumbers narrow_numbers;
   PendingSizes pending_sizes;
+  Unlinks unlinks{share};
   ReaderThrottle reader_throttle;
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
@@ -94,7 +98,8 @@ class Request {
   const gid_t group;
   const mode_t umask;  // only in a request that makes something
   const Clock::time_point started = Clock::now();
-  fuse_ino_t node = 0;  // that it is about
+  fuse_ino_t node = 0;              // that it is about
+  std::shared_ptr<void> unlinking;  // see Unlinks::begin
 
   Walk& walk();
   bool is_self_access() const { return mount.self_access.is(thread); }
@@ -107,6 +112,9 @@ class Request {
   // caller holds it. If the servers of this folder are down for long, and another move is waiting,
   // it is let go as an interrupted one would be, and gets EIO.
   void note_move_lock(Ino folder);
+  // Linux holds a file's lock during its fsync, and a writer waits for that even if it is killed.
+  // If one does so in an outage, this request gets EINTR. Its writes stay on their way.
+  void note_file_lock();
   // Comes before a change to this inode. In a known outage, the caller then waits with nothing
   // sent.
   Status await_servers(Ino ino);
@@ -140,6 +148,7 @@ class Request {
   bool is_in_deleted_snapshot() const;
 
   bool holds_up_other_moves();
+  bool holds_up_killed_writer();
 
   std::atomic<fuse_req_t> unanswered_;
   std::mutex mutex_;  // for the next five
@@ -150,7 +159,8 @@ class Request {
   std::shared_ptr<void> jobs_waiting_;
   std::atomic<bool> interrupted_ = false;
   std::atomic<Ino> moves_in_ = Ino::none;
-  Clock::time_point next_look_for_moves_;  // the watcher's alone
+  std::atomic<bool> holds_file_lock_ = false;
+  Clock::time_point next_look_for_waiters_;  // the watcher's alone
   std::unique_ptr<Walk> walk_;
 };
 

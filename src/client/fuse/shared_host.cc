@@ -168,6 +168,7 @@ void SharedHost::follow_renewal() {
     if (!proxy || !user.tls->replace_proxy(*proxy)) continue;
     log_warning("under the new credentials uid ", uid, " is ", acts_as,
                 " on the share, so its open files and jobs fail");
+    former_numbers_[uid] = user.mount ? user.mount->number : 0;  // root's first is apart
     replaced_.push_back(std::exchange(user, {}));
     replacements_[uid]++;
   }
@@ -332,7 +333,10 @@ Result<MountState*> SharedHost::try_to_start(User& user, const LocalUser& caller
   user.mount->handles.spool().begin(folder_of(config_, uid), user.client->user().uid);
   user.mount->number = arrived_.size();
   user.mount->self_access.begin(mount_path_, arrived_.front()->self_access.device());
-  user.client->held_locks().begin(user.mount->self_access.device());
+  std::function<uint64_t(Ino)> former_node;
+  if (const auto former = former_numbers_.find(uid); former != former_numbers_.end())
+    former_node = [former](Ino file) { return number_of({.ino = file, .user = former->second}); };
+  user.client->held_locks().begin(user.mount->self_access.device(), former_node);
   return arrived_.emplace_back(user.mount.get());
 }
 

@@ -91,6 +91,7 @@ class SharedHost {
   std::atomic<Time> credentials_changed_ = 0;
   std::vector<User> replaced_;
   std::map<uid_t, size_t> replacements_;
+  std::map<uid_t, uint32_t> former_numbers_;  // of the latest replaced client
   std::map<uid_t, User> users_;       // root's first client is apart, and has only its `tls` here
   std::vector<MountState*> arrived_;  // a handle's high bits are its user's place in this
 };

@@ -211,6 +211,16 @@ std::vector<std::string> names_in(const std::string& folder) {
   return names ? *names : std::vector<std::string>();
 }
 
+std::vector<pid_t> all_threads() {
+  std::vector<pid_t> threads;
+  for (const std::string& process : names_in("/proc")) {
+    if (!isdigit(process[0])) continue;
+    for (const std::string& thread : names_in(concat("/proc/", process, "/task")))
+      threads.push_back(std::stoi(thread));
+  }
+  return threads;
+}
+
 bool has_mapping(pid_t thread, uint64_t inode, std::string_view letters) {
   std::ifstream maps("/proc/" + std::to_string(thread) + "/maps");
   std::string range, rights, offset, device, path;
@@ -223,25 +233,19 @@ bool has_mapping(pid_t thread, uint64_t inode, std::string_view letters) {
 
 }  // namespace
 
-std::string Caller::read_registers(int attempts) {
+std::string Caller::read_registers(int attempts) const {
   // A request can arrive before its sender has gone to sleep.
   constexpr int kYields = 50;
-  bool reopened = false;
+  const Fd registers(open(concat("/proc/", thread_, "/syscall").c_str(), O_RDONLY | O_CLOEXEC));
   for (int attempt = 0; attempt < attempts; attempt++) {
     char line[256];
-    const ssize_t length = pread(registers_.get(), line, sizeof line, 0);
-    if (length > 0 && line[0] != 'r') return {line, static_cast<size_t>(length)};
-    if (length > 0) {
-      if (attempt < kYields) {
-        sched_yield();
-      } else {
-        usleep(50);
-      }
-    } else if (!std::exchange(reopened, true)) {  // not open yet, or the thread's id was reused
-      const std::string path = "/proc/" + std::to_string(thread_) + "/syscall";
-      registers_ = Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const ssize_t length = pread(registers.get(), line, sizeof line, 0);
+    if (length <= 0) break;
+    if (line[0] != 'r') return {line, static_cast<size_t>(length)};
+    if (attempt < kYields) {
+      sched_yield();
     } else {
-      break;
+      usleep(50);
     }
   }
   return {};
@@ -343,23 +347,49 @@ bool has_mount_point_called(pid_t thread, std::string_view name) {
   return !table || table->find(ending + " r") != std::string::npos;  // then comes "ro" or "rw"
 }
 
+bool may_have_read_only_mount(pid_t thread, dev_t device) {
+  std::ifstream table(concat("/proc/", thread, "/mountinfo"));
+  const std::string wanted = concat(major(device), ":", minor(device));
+  // Both the mount's options and its file system's begin so. Spaces in paths are escaped.
+  for (std::string id, number, rest; std::getline(table >> id >> id >> number, rest);) {
+    if (number == wanted && (rest.find(" ro,") != rest.npos || rest.find(" ro ") != rest.npos))
+      return true;
+  }
+  return !table.is_open();
+}
+
 std::string link_to_start(pid_t thread, int start) {
   return start == AT_FDCWD ? concat("/proc/", thread, "/cwd")
                            : concat("/proc/", thread, "/fd/", start);
 }
 
 std::vector<pid_t> blocked_renamers() {
-  std::vector<pid_t> blocked;
-  for (const std::string& process : names_in("/proc")) {
-    if (!isdigit(process[0])) continue;
-    for (const std::string& thread : names_in(concat("/proc/", process, "/task"))) {
-      // It is lock_rename(), or a function of the like name into which that has been inlined.
-      const auto function = read_file(concat("/proc/", process, "/task/", thread, "/wchan"));
-      if (function && function->find("renam") != std::string::npos)
-        blocked.push_back(std::stoi(thread));
-    }
-  }
+  std::vector<pid_t> blocked = all_threads();
+  std::erase_if(blocked, [](pid_t thread) {
+    // It is lock_rename(), or a function of the like name into which that has been inlined.
+    const auto function = read_file(concat("/proc/", thread, "/task/", thread, "/wchan"));
+    return !function || function->find("renam") == std::string::npos;
+  });
   return blocked;
+}
+
+bool is_awaited_by_killed_writer(dev_t device, Ino file, pid_t holder) {
+  static constexpr long kTakeTheLock[] = {
+      SYS_write,    SYS_pwrite64,  SYS_writev,    SYS_pwritev,        SYS_pwritev2,
+      SYS_sendfile, SYS_ftruncate, SYS_fallocate, SYS_fsync,          SYS_fdatasync,
+      SYS_fchmod,   SYS_fchown,    SYS_splice,    SYS_copy_file_range};
+  return std::ranges::any_of(all_threads(), [&](pid_t thread) {
+    const Result<std::string> registers = read_file(concat("/proc/", thread, "/syscall"));
+    long number = -1;
+    Arguments arguments{};
+    if (thread == holder || !registers || registers->starts_with("running") ||
+        !parse_registers(*registers, number, arguments) ||
+        std::ranges::count(kTakeTheLock, number) == 0 || !(pending_signals(thread) & bit(SIGKILL)))
+      return false;
+    const bool copies = number == SYS_splice || number == SYS_copy_file_range;
+    const auto written = kernel_inode(link_to_start(thread, int(arguments[copies ? 2 : 0])));
+    return written && written->device == device && written->ino == file;
+  });
 }
 
 std::set<Ino> working_folders(dev_t device) {

@@ -84,11 +84,10 @@ class Caller {
   std::optional<WriteCall> write_call();
 
  private:
-  std::string read_registers(int attempts);
+  std::string read_registers(int attempts) const;
   std::optional<std::string> read_string(uint64_t address) const;
 
   pid_t thread_;
-  Fd registers_;
 };
 
 // What the kernel knows of a file without asking the mount.
@@ -104,9 +103,14 @@ std::optional<KernelInode> kernel_inode(const std::string& path);
 // Whether anything is mounted on a folder of that name, anywhere that the thread can see.
 bool has_mount_point_called(pid_t thread, std::string_view name);
 
+// Whether the thread can see a read-only mount of that device, such as a bind mount.
+bool may_have_read_only_mount(pid_t thread, dev_t device);
+
 // Of the threads that we may look at, those that wait for a kernel's lock in a rename, on any
 // mount.
 std::vector<pid_t> blocked_renamers();
+// Whether another thread than `holder` has been killed in a call that changes or syncs that file.
+bool is_awaited_by_killed_writer(dev_t device, Ino file, pid_t holder);
 // The /proc link to the folder in which a relative path of that thread's starts.
 std::string link_to_start(pid_t thread, int start);
 

@@ -130,7 +130,7 @@ Result<Inode> Walk::look_up(Ino ino) {
 }
 
 Result<Inode> Walk::answer(Ino ino, std::string_view name) {
-  answer_ = Answer::confirmed;
+  const bool has_deferred = std::exchange(answer_, Answer::confirmed) == Answer::guessed;
   Inode folder;
   if (!share_.cache().find_inode(ino, folder)) return fetch(ino, name);
   std::optional<Inode> found = cached_name(folder, name);
@@ -139,7 +139,8 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   // A move had better wait for its folders' servers now, before it keeps other moves waiting.
   const bool waits_early = is_move() && share_.client().is_cut_off();
   const bool defers = !careful_ && !waits_early && goes_on(ino, name, *found) &&
-                      may_leave_guesses_open(paths_, some_confirmed_) && knows_every_name();
+                      may_leave_guesses_open(paths_, some_confirmed_) && knows_every_name() &&
+                      (has_deferred || !may_meet_read_only_mount());
   std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
                                 {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
   // A look-up in it would bring that guess.
@@ -163,6 +164,10 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   const bool only_looks = paths_.size() == 1 && paths_[0].goal == Goal::none;
   may_have_ended_ = only_looks && !found->is_folder() && !found->is_symlink();
   return *found;
+}
+
+bool Walk::may_meet_read_only_mount() const {
+  return paths_[0].goal != Goal::none && may_have_read_only_mount(thread_, device_);
 }
 
 bool Walk::knows_every_name() const {

@@ -22,6 +22,7 @@ class Walk {
       : share_(share),
         dentries_(dentries),
         mount_path_(self_access.mount_path()),
+        device_(self_access.device()),
         thread_(thread),
         caller_(thread),
         dot_dot_(share, dentries, self_access.device(), thread) {}
@@ -91,6 +92,8 @@ class Walk {
   // False if the kernel may walk a symlink outside the mount, whose target we never hear of. Its
   // names could then pass for others in the call's paths that are spelt the same.
   bool knows_every_name() const;
+  // The kernel then refuses a change by itself, and sends no request that could check the guesses.
+  bool may_meet_read_only_mount() const;
   Result<Inode> answer(Ino folder, std::string_view name);
   Result<Inode> fetch(Ino folder, std::string_view name);
   // After ESTALE from a folder. True if its path has ceased to lead to it, and false if it has come
@@ -114,6 +117,7 @@ class Walk {
   Share& share_;
   DentryTracker& dentries_;
   const std::string& mount_path_;
+  const dev_t device_;
   const pid_t thread_;
   Caller caller_;
   DotDotGuesses dot_dot_;

@@ -1,6 +1,7 @@
 #include "client/fuse/write_spool.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/uio.h>
 #include <xxhash.h>
 
@@ -11,6 +12,11 @@
 #include "base/log.h"
 
 namespace ahead::client::mount {
+namespace {
+
+std::atomic<rlim_t> open_spool_files = 0;  // of all the daemon's users
+
+}  // namespace
 
 uint64_t SpoolRecord::checksum_with(std::string_view bytes) const {
   constexpr uint64_t kFormat = 9;
@@ -36,6 +42,7 @@ bool SpoolRecord::append_to(const Fd& file, std::string_view bytes) {
 }
 
 SpoolFile::~SpoolFile() {
+  open_spool_files--;
   if (!spool_.keeps_all() && !is_kept_) unlink(path_.c_str());
 }
 
@@ -77,9 +84,14 @@ void WriteSpool::begin(const std::string& clients_folder, uint32_t uid) {
 std::shared_ptr<SpoolFile> WriteSpool::make_file(Ino ino) {
   // Its base would say that the batches which have just failed were saved.
   if (folder_.empty() || keeps_all_) return nullptr;
+  // In an outage they would take the descriptors that the cache, jobs and the link itself need.
+  if (rlimit most{}; getrlimit(RLIMIT_NOFILE, &most) == 0 && open_spool_files >= most.rlim_cur / 4)
+    return nullptr;
   std::string path = concat(folder_, "/", uint64_t(ino), "-", ++last_serial_);
   Result<Fd> file = open_file(path, O_WRONLY | O_APPEND | O_CREAT | O_EXCL);
-  return file ? std::make_shared<SpoolFile>(*this, std::move(path), std::move(*file)) : nullptr;
+  if (!file) return nullptr;
+  open_spool_files++;
+  return std::make_shared<SpoolFile>(*this, std::move(path), std::move(*file));
 }
 
 }  // namespace ahead::client::mount

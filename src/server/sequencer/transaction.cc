@@ -260,11 +260,14 @@ int Transaction::make(const Mutation& proposed) {
 // Whatever could be repeated until the reserve is gone. People must still be able to tidy up, and
 // their tools lock, rename and truncate files to do that.
 bool Transaction::takes_room(const Mutation& mutation) {
+  constexpr size_t kMostReturnedBytes = 256 * kKiB;
   switch (mutation.verb) {
     case Verb::create:
     case Verb::link:
-    case Verb::write:
       return true;
+    case Verb::write:
+      // A shell's `echo` cannot be told any more. Whoever writes much is told at the next write.
+      return has_spent_reserve_ || !batch_.has_returned || batch_.steps.size() > kMostReturnedBytes;
     case Verb::zero:
       if (mutation.length < kBlockBytes) return true;  // it frees no block, and makes a new one
       return has_spent_reserve_ &&

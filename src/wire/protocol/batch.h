@@ -129,10 +129,12 @@ struct Batch {
   // what another stream has changed since, as that may have been done because they were seen to be
   // dead.
   std::optional<Date> alive_at;
+  // Its writes have returned to their program, before the client heard that the disks were full.
+  bool has_returned = false;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
   AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold, expires,
-                     assumed_groups, doubted_groups, seen, alive_at)
+                     assumed_groups, doubted_groups, seen, alive_at, has_returned)
 };
 
 inline Batch without_steps(const Batch& batch) {
@@ -143,7 +145,8 @@ inline Batch without_steps(const Batch& batch) {
           batch.crossing,       batch.leased_reads,
           batch.hold,           batch.expires,
           batch.assumed_groups, batch.doubted_groups,
-          batch.seen,           batch.alive_at};
+          batch.seen,           batch.alive_at,
+          batch.has_returned};
 }
 
 // A step that the server would not accept.

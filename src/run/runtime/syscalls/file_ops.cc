@@ -171,10 +171,11 @@ class ShareOps final : public SeekableOps {
       return change_bytes(
           call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
     }
-    if (mode == FALLOC_FL_KEEP_SIZE) return 0;
     if (mode != 0 || exceeds_size_limit(end)) return pass(call, "f", "fallocate");
     Inode inode;
     AHEAD_PASS(read_and_guess(file.ino, Aspect::content, inode));
+    // Only the mount can tell whether there is room to fill them.
+    if (inode.hole_blocks > 0 && start < inode.size) return pass(call, "f", "fallocate");
     if (end <= inode.size) return 0;
     // Unlike a resize, an empty write cannot cut off what somebody else has added meanwhile.
     return change_bytes(call, {.verb = Verb::write, .ino = file.ino, .offset = end});
@@ -284,11 +285,13 @@ class LocalOps final : public SeekableOps {
   }
 
   long lock_whole(int fd, int operation) const override {
-    return can_hold_locks(fd) ? lock_whole_file(fd, operation) : FileOps::lock_whole(fd, operation);
+    return can_hold_locks(fd, false) ? lock_whole_file(fd, operation)
+                                     : FileOps::lock_whole(fd, operation);
   }
   long lock_range(int fd, int command, struct flock* range) const override {
-    return can_hold_locks(fd) ? lock_range_of_file(fd, command, range)
-                              : FileOps::lock_range(fd, command, range);
+    const bool by_process = command == F_SETLK || command == F_SETLKW || command == F_GETLK;
+    return can_hold_locks(fd, by_process) ? lock_range_of_file(fd, command, range)
+                                          : FileOps::lock_range(fd, command, range);
   }
 
   // Every program asks whether its files are terminals, and must not wait to hear that they are

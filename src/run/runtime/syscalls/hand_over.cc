@@ -41,13 +41,6 @@ long open_by_number(const Descriptor& file, int extra_flags) {
   return open_own(path.c_str(), file.flags() | extra_flags);
 }
 
-// Any close of a descriptor of that local file would end them.
-bool has_kernel_locks_on(FileId file) {
-  return std::ranges::any_of(
-      std::span(program().descriptors, program().descriptor_end),
-      [&](const Descriptor& one) { return one.locked_below > 0 && one.id == file; });
-}
-
 // Opened by number, it would have the folder of all numbers for its "..".
 long open_folder_by_path(const Descriptor& folder, const Path& path) {
   AHEAD_PASS(await_daemon());

@@ -189,9 +189,19 @@ long try_once(Request& request, bool must_ask) {
 
 }  // namespace
 
-bool can_hold_locks(int fd) {
+bool has_kernel_locks_on(FileId file) {
+  return std::ranges::any_of(
+      std::span(program().descriptors, program().descriptor_end),
+      [&](const Descriptor& one) { return one.locked_below > 0 && one.id == file; });
+}
+
+bool can_hold_locks(int fd, bool by_process) {
   const Descriptor& file = descriptor(fd);
-  return !is_kernels(file.zone) && !program().took_local_locks &&
+  // Each owner's locks on a file stay in one place.
+  bool follows_kernels = program().took_local_locks && has_kernel_locks_on(file.id);
+  if (!by_process && file.shared)
+    follows_kernels = !owns_locks(file) && (follows_kernels || file.shared->has_kernel_lock);
+  return !is_kernels(file.zone) && !follows_kernels &&
          job().local.inos.assign(file.id) != Ino::none;
 }
 

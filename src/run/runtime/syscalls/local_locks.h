@@ -5,8 +5,10 @@
 
 namespace ahead::run {
 
-// False if its locks must be left to the kernel.
-bool can_hold_locks(int fd);
+// The process's own fcntl locks. Any close of a descriptor of that local file would end them.
+bool has_kernel_locks_on(FileId file);
+// False if the locks of the process, or else of the open file, must be left to the kernel.
+bool can_hold_locks(int fd, bool by_process);
 // `lock` needs only its flags, mode and range. A test that finds a conflict gives -EAGAIN.
 long lock_local(int fd, Mutation lock, bool by_process, bool waits,
                 struct flock* conflict = nullptr);
