@@ -39,7 +39,8 @@ def use_glibc(programs, version):
         pytest.skip("RHEL's glibc comes from conda-forge, which takes micromamba")
     prefix = BIN.parent / f"glibc-{version}"
     if not (prefix / "lib/libgcc_s.so.1").exists():
-        local(f"micromamba create -qy -p {prefix} -c conda-forge sysroot_linux-64={version} libgcc-ng")
+        create = f"micromamba create -qy -p {prefix} -c conda-forge sysroot_linux-64={version} libgcc-ng"
+        local(f"{create} --offline || {create}")
     glibc = prefix / "x86_64-conda-linux-gnu/sysroot/lib64"
     for name in PROGRAMS:
         local(f"patchelf --set-interpreter {glibc}/ld-linux-x86-64.so.2 {name}", programs)
