@@ -52,19 +52,25 @@ class TrialCheck:
     def actors(self, role):
         return [(run, actor) for run in self.trial["runs"] for actor in run["actors"] if actor["role"] == role]
 
-    def may_be_fenced(self, run):
-        """It locks files of the share, and its client was silent for about as long as a lock lasts."""
+    def locks_on_the_share(self, run):
         locked = {self.things[name].get("lock", name) for actor in run["actors"] for verb, name, _ in actor["steps"]
                   if verb == "bump" or self.things[name]["kind"] == "table"}
+        return any(self.things[name]["place"] != "local" for name in locked)
+
+    def may_be_fenced(self, run):
+        """It locks files of the share, and its client was silent for about as long as a lock lasts."""
         silences = [fault for fault in self.faults_during(run["started"], run["ended"], run["client"]) if fault["kind"] in SILENCES]
-        return (any(self.things[name]["place"] != "local" for name in locked)
+        return (self.locks_on_the_share(run)
                 and sum(fault["end"] - fault["begin"] for fault in silences) > LOCK_LEASE - 2)  # An idle client pings every 2 s.
 
+    def died_with_its_daemon(self, run):
+        """A job outlasts that (P186), unless it had yet to begin, holds locks, or is of an earlier release."""
+        return (any(fault["fatal"] for fault in self.faults_during(run["started"], run["ended"], run["client"]))
+                and (run["mode"] == "plain" or not run.get("prepared") or run.get("outdated") or self.locks_on_the_share(run)))
+
     def is_excused(self, run):
-        """Its daemon or the job itself was killed, it lost a lock, or its user was revoked."""
-        if self.may_be_fenced(run):
-            return True
-        if "killed" in run or any(fault["fatal"] for fault in self.faults_during(run["started"], run["ended"], run["client"])):
+        """It was killed, it lost a lock or its mount, or its user was revoked."""
+        if "killed" in run or self.may_be_fenced(run) or self.died_with_its_daemon(run):
             return True
         return run["client"].startswith("guest") and any(step.verb == "shut" and step.begin < run["ended"] for step in self.history.steps.values())
 
@@ -234,8 +240,8 @@ class TrialCheck:
             elif undone:
                 verbs = sorted({verb for verb, *_ in actor["steps"]})
                 places = sorted({self.things[name]["place"] for _, name, _ in actor["steps"]})
-                why = "(B13)" if "/own/" in run["errors"] or "copy of held output" not in run["errors"] else "since held output could not be copied"
-                yield "P5", f"a bystander was rolled back {why}", f"it did {verbs} in {places}, beside {len(run['actors']) - 1}; {self.context(run)}"
+                why = " since held output could not be copied" * ("copy of held output" in run["errors"])
+                yield "P5", f"a bystander was rolled back{why}", f"it did {verbs} in {places}, beside {len(run['actors']) - 1}; {self.context(run)}"
             else:
                 self.counts["bystanders spared by a rollback"] += run.get("stats", {}).get("rollbacks", 0) > 0
 

@@ -28,6 +28,7 @@ class Run:
         self.rig, self.ready, self._files = rig, threading.Event(), rig.top / f"plans/{next(_numbers)}"
         self.actors = {actor["number"]: actor | {"reports": []} for actor in actors}
         self.entry = {"client": seat.client, "uid": seat.uid, "mode": mode, "actors": list(self.actors.values()), "strays": [], "started": now()}
+        self.entry["outdated"] = seat.client in rig.outdated
         self._files.mkdir()
         self._files.chmod(0o777)
         (self._files / "plan").write_text(json.dumps({"trial": trial, "things": things, "actors": actors, "prepare": prepare}))

@@ -100,6 +100,14 @@ def fail_a_job(entries):
     return True
 
 
+def fail_a_job_whose_daemon_was_killed(entries):
+    run = entries[0]["runs"][0]
+    entries.append({"what": "fault", "kind": "kill_daemon", "target": run["client"], "begin": run["started"], "end": run["ended"],
+                    "fatal": True})
+    has_locks = any(thing["kind"] in ("lock", "table") for thing in entries[0]["things"].values())
+    return fail_a_job(entries) and run["mode"] != "plain" and not has_locks
+
+
 def hang_a_job(entries):
     entries[0]["runs"][0]["hung"] = "it waits"
     return True
@@ -189,7 +197,7 @@ def leave_a_file_out_of_a_backup(entries):
 SPOILERS = {lose_a_saved_append: "P12", apply_an_append_twice: "P19", swap_two_appends: "P41", show_an_undone_value: "P4",
             put_an_undone_value_on_a_disk: "P3", open_a_stale_file: "P1", miss_both_flags_across_volumes: "P73",
             miss_both_flags_with_local_disk: "P21", repeat_a_line: "P14", fail_a_job: "P16", hang_a_job: "P15", share_a_lock: "P42",
-            misplace_an_append: "P26", leave_a_gap_in_a_killed_job: "P17",
+            fail_a_job_whose_daemon_was_killed: "P16", misplace_an_append: "P26", leave_a_gap_in_a_killed_job: "P17",
             roll_a_bystander_back: "P5", read_a_secret: "P89", read_a_secret_that_a_list_denies: "P120",
             read_after_a_revocation: "P92", make_a_refused_write: "P23",
             miscount_a_quota: "P82", leave_a_file_out_of_a_snapshot: "P78", leave_a_file_out_of_a_backup: "P83"}
