@@ -23,3 +23,8 @@ The expected failure of B12 is gone without a successor, since the test beside i
 
 A second reading checked each proof and each rewritten test, and accepted them. Two rest on more than the table's letters. B7 needs no false word on a real machine, and so stays as a stated assumption about clocks.
 tcore4 falls short of P75 to the letter, but a server that may have an old disk must catch up before it answers, and alone it cannot.
+
+## Listed again
+
+That NFS does the same is no longer taken as a proof, and no test may assert a wrong answer. So B16's snapshot of memory, B7 and serverb4 are known issues again, as are B8 and m15.
+Each has a strict expected failure that asserts the right answer, beside a control for what does hold. For serverb4 a fix is left to try: to spread a forward step over time.

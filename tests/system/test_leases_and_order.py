@@ -194,8 +194,10 @@ def test_a_step_of_the_root_volumes_clock_hides_no_edit(lab):
 
 
 @TWO_SINGLE_SERVERS
-def test_an_edit_is_dated_by_the_old_clock_until_its_editor_or_its_volume_hears_of_a_step(lab):
-    """So it is on two NFS servers when the clock of one steps. Pauses stand in for the 0.1 s that the news can take."""
+@pytest.mark.known_bug("serverb4", controls=["the next edit"])
+@pytest.mark.parametrize("which", ["that edit", "the next edit"])
+def test_a_step_of_the_clock_that_neither_an_editor_nor_its_volume_has_heard_of_hides_no_edit(lab, which):
+    """Pauses stand in for the 0.1 s that the news can take."""
     lab.volume("create", "src", group=2), skew_clock(lab, 1, 0)
     builder, editor = lab.client("builder"), lab.client("editor")
     edit = paused_job(editor, "echo new >&3; exec 3>&-", before="exec 3>src/source; echo old >&3; sync src/source", plain=True)
@@ -207,7 +209,9 @@ def test_an_edit_is_dated_by_the_old_clock_until_its_editor_or_its_volume_hears_
     edit.tell(), edit.finish(timeout=30)
     lab.server(1, "resume")
     assert builder.plain("cat src/source").output == "old\nnew\n"
-    assert started - 1 <= int(builder.plain("stat -c %Y src/source").output) <= time.time() + 1
+    assert started - 1 <= int(builder.plain("stat -c %Y src/source").output)
+    if which == "that edit":
+        builder.plain("[ src/source -nt object ]")
     eventually(lambda: editor.plain("touch src/source; [ src/source -nt object ] || echo hidden").output == "")
 
 

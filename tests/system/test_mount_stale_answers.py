@@ -37,16 +37,22 @@ def test_getcwd_shows_a_colleagues_move_once_the_news_has_come(lab):
     def working_folder():
         return shell.tell() or shell.read_line().strip()
     shell.read_line(), office.link("--cut"), centre.plain("mv old new")
-    assert os.readlink(f"/proc/{shell.process.pid}/cwd") == f"{office.mount}/old"
     office.link("--heal")
     eventually(lambda: working_folder() == f"{office.mount}/new")
 
 
-def test_the_offset_after_an_append_counts_from_the_end_that_was_known_and_its_bytes_go_to_the_true_one(lab):
+@pytest.mark.known_bug("B8")
+def test_getcwd_shows_a_colleagues_move_at_once(lab):
+    assert answer_after(lab, "mv old new", 'os.chdir("old")', "os.getcwd()").endswith("/new")
+
+
+@pytest.mark.known_bug("B8", controls=["its bytes"])
+@pytest.mark.parametrize("part", ["its bytes", "its offset"])
+def test_an_append_goes_by_the_true_end(lab, part):
     offset = answer_after(lab, "printf second >>log", 'log = os.open("log", os.O_WRONLY | os.O_APPEND)',
                           'os.write(log, b"third") and os.lseek(log, 0, os.SEEK_CUR)')
     assert lab.client("reader").plain("cat log").output == "firstsecondthird"
-    assert offset == "10"
+    assert offset == "16" or part == "its bytes"
 
 
 def test_a_move_off_the_share_from_a_removed_folder_finds_no_file(lab):

@@ -41,6 +41,15 @@ def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileg
     assert clients[0].plain("cat log").output == ("near" if "Stale file handle" in errors else "nearfar!")
 
 
+@pytest.mark.known_bug("m15")
+def test_an_unseen_pwritev2_can_set_o_append_aside_beyond_the_end(unprivileged):
+    assert unprivileged.client("client").plain(python(unprivileged, f"""
+        {UNDUMPABLE}
+        log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+        os.write(log, b"old"), os.pwritev(log, [b"new"], 5, 0x20)  # RWF_NOAPPEND
+        os.fsync(log), print(os.fstat(log).st_size)""")).output == "8\n"
+
+
 def test_an_unseen_pwritev2_that_sets_o_append_aside_is_refused(unprivileged):
     assert unprivileged.client("client").plain(python(unprivileged, f"""
         {UNDUMPABLE}

@@ -56,10 +56,17 @@ def test_a_machine_whose_clock_has_stood_still_reads_nothing_stale(lab, line):
 
 
 @pytest.mark.unsanitized
-def test_one_that_trusts_its_clock_reads_the_old_file_until_its_lease_ends_by_that_clock(lab):
+@pytest.mark.known_bug("B7")
+def test_one_that_trusts_its_clock_reads_nothing_stale_either(lab):
     """A machine that is not virtual does so by default. A busy one may happen to hold no lease when it is paused."""
     reads = reads_after_pauses(lab, "clock_keeps_running = true")
-    assert "old\n" in reads and next(reads) == "new\n"
+    assert "old\n" not in reads
+
+
+@pytest.mark.unsanitized
+def test_one_that_trusts_its_clock_catches_up_once_its_lease_has_ended(lab):
+    reads = reads_after_pauses(lab, "clock_keeps_running = true")
+    assert next(reads) and next(reads) == "new\n"
 
 
 def test_such_a_machine_has_a_guess_checked_again_after_the_local_change_before_it(lab):

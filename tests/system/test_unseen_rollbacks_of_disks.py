@@ -49,7 +49,9 @@ def test_an_operator_who_vouches_for_an_old_disk_gets_its_files_and_the_server_t
     ahead(f"fsck {lab.folder}")
 
 
-def test_a_change_is_lost_if_one_server_that_had_it_is_resumed_from_a_snapshot_of_its_memory_and_the_other_dies(lab):
+@pytest.mark.known_bug("B16", controls=["a whole share"])
+@pytest.mark.parametrize("wanted", ["the change", "a whole share"])
+def test_a_change_lasts_if_one_server_that_had_it_is_resumed_from_a_snapshot_of_its_memory_and_the_other_dies(lab, wanted):
     """Server 1, paused, is the snapshot. Its lost future is a twin with a copy of its disk, which saves a change with server 2, at the same
     addresses in a network of their own. Server 3 misses that. The twin and server 2 then die, and the snapshot is resumed."""
     await_spare(lab.folder, 1)
@@ -60,5 +62,6 @@ def test_a_change_is_lost_if_one_server_that_had_it_is_resumed_from_a_snapshot_o
                       {BIN}/ahead snapshot create {lab.folder} / saved""",
                   lab.scratch, ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"])).finish()
     lab.server("1,3", "resume")
-    assert "has no snapshots" in ahead(f"snapshot list {lab.folder} /").output
+    listed = ahead(f"snapshot list {lab.folder} /").output
     ahead(f"fsck {lab.folder}")
+    assert "saved" in listed or wanted == "a whole share"
