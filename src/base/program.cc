@@ -61,16 +61,19 @@ void run_in_background(const char* name) {
   ::sched_setscheduler(0, SCHED_BATCH, &none);
 }
 
-void announce_ready() {
+static void tell_systemd(std::string_view news) {
   const char* name = std::getenv("NOTIFY_SOCKET");
   if (!name) return;
   sockaddr_un address{.sun_family = AF_UNIX};
   const size_t length = std::string_view(name).copy(address.sun_path, sizeof address.sun_path);
   if (name[0] == '@') address.sun_path[0] = '\0';
   const Fd socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  constexpr std::string_view kReady = "READY=1";
-  ::sendto(socket.get(), kReady.data(), kReady.size(), 0, reinterpret_cast<sockaddr*>(&address),
+  ::sendto(socket.get(), news.data(), news.size(), 0, reinterpret_cast<sockaddr*>(&address),
            offsetof(sockaddr_un, sun_path) + length);
 }
+
+void announce_ready() { tell_systemd("READY=1"); }
+
+void announce_progress_of_start() { tell_systemd("EXTEND_TIMEOUT_USEC=90000000"); }
 
 }  // namespace ahead::inline base

@@ -67,6 +67,20 @@ def test_the_client_tells_systemd_once_the_share_is_mounted(lab):
     daemon.finish()
 
 
+def test_the_client_asks_systemd_for_time_while_it_checks_a_large_cache(lab):
+    client = lab.client("client")
+    lab.client("colleague").plain("head -c 40M /dev/urandom >file")
+    client.plain("cksum file"), client.daemon("stop")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(str(lab.scratch / "notify"))
+        systemd.settimeout(60)
+        daemon = lab.adopt(Job(f"exec {BIN}/ahead client --config client.toml", client.folder,
+                               env={"NOTIFY_SOCKET": systemd.getsockname()}))
+        assert set(iter(lambda: systemd.recv(100), b"READY=1")) == {b"EXTEND_TIMEOUT_USEC=90000000"}
+    daemon.process.terminate()
+    daemon.finish()
+
+
 def test_completion_follows_the_commands():
     def complete(line):
         return local(f"""source <({BIN}/ahead completion); COMP_WORDS=(ahead {line}); COMP_CWORD=$((${{#COMP_WORDS[@]}} - 1))

@@ -10,6 +10,7 @@
 #include "base/durable.h"
 #include "base/log.h"
 #include "base/private_folder.h"
+#include "base/program.h"
 #include "fs/content/walk.h"
 
 namespace ahead::client {
@@ -127,7 +128,9 @@ void Cache::verify_chunks() {
   });
   log_info("checking ", chunks.size(), " cached chunks");
   std::string bytes;
-  for (const auto& [hash, place] : chunks) {
+  constexpr size_t kChunksPerAnnouncement = 512;
+  for (size_t count = 0; const auto& [hash, place] : chunks) {
+    if (++count % kChunksPerAnnouncement == 0) announce_progress_of_start();
     // The zeros after a chunk that can be mapped are served too.
     const bool paged = place.offset % kPage == 0;
     bytes.resize(place.length + (paged ? -uint64_t{place.length} % kPage : 0));
