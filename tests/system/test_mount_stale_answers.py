@@ -1,7 +1,6 @@
 """Answers that the kernel gives on the mount without asking the daemon (see docs/use/differences.md)."""
 import contextlib
 import errno
-import os
 import subprocess
 
 import pytest
