@@ -46,6 +46,35 @@ def test_two_users_import_different_files_into_one_folder(lab, root, case):  # n
     root.plain(f"cmp drop/big {lab.scratch}/anns/big; cmp drop/note {lab.scratch}/bobs/note")
 
 
+def test_an_import_never_puts_anothers_unfinished_copy_in_place(lab):
+    """P54. Both replace one file. The first may fail, since the second takes its hidden file for a leftover."""
+    ann, bob, watcher = lab.client("ann"), lab.client("bob"), lab.client("watcher")
+    watcher.plain("mkdir drop; echo old >drop/big")
+    local("mkdir anns bobs; echo ann >anns/big; head -c 64M /dev/urandom >bobs/big", lab.scratch)
+    # The first has sent all of its `big`, and renames that only after this one.
+    local("head -c 64M /dev/urandom >anns/later", lab.scratch)
+
+    def hidden():
+        return {entry.inode() for entry in os.scandir(watcher.mount / "drop") if entry.name.startswith(".ahead-copying-")}
+
+    def pause(client, source):
+        before = hidden()
+        client.link("--mbit", "8")
+        job = lab.adopt(Job(f"exec {BIN}/ahead import {source} {client.mount}/drop --overwrite", lab.scratch))
+        eventually(lambda: hidden() - before)
+        job.process.send_signal(signal.SIGSTOP)
+        return job
+    anns, bobs = pause(ann, "anns"), pause(bob, "bobs")
+    bob.link("--cut"), ann.link("--mbit", "1000")
+    anns.process.send_signal(signal.SIGCONT)
+    anns.finish(None)
+    assert (watcher.mount / "drop/big").read_bytes()[:10] in (b"old\n", b"ann\n")
+    bob.link("--heal"), bob.link("--mbit", "1000")
+    finish(bobs)
+    watcher.plain(f"cmp drop/big {lab.scratch}/bobs/big")
+    assert not hidden()
+
+
 @trigger("alike")
 def test_an_import_without_mirror_keeps_what_only_the_destination_has(lab, case):
     """P54. The name begins as those of unfinished replacements do, but has no hash."""

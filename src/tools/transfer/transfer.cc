@@ -4,6 +4,7 @@
 #include <deque>
 #include <iostream>
 #include <map>
+#include <random>
 #include <set>
 
 #include "base/log.h"
@@ -60,8 +61,26 @@ struct Making : Pair {
   std::optional<TreeEntry> old;  // what has the name until the copy is whole
 };
 
-std::string staging_name(const TreeEntry& source) {
-  return concat(kStagingPrefix, to_hex(hash_chunk(source.name())).substr(0, kStagingDigits));
+// A staging name has digits for the file's name, for the source's version, and random ones. Another
+// transfer may be replacing the same file. This way no name ever leads to a second file, which
+// would be renamed in place of the first, and all who write to one file write the same bytes.
+constexpr size_t kNameDigits = 10, kVersionDigits = 12;
+
+std::string stem_for_name(const TreeEntry& source) {
+  return concat(kStagingPrefix, to_hex(hash_chunk(source.name())).substr(0, kNameDigits));
+}
+
+std::string stem_for_version(const TreeEntry& source) {
+  const Inode& inode = source.inode;
+  const std::string version =
+      concat(uint64_t(inode.ino), " ", inode.size, " ", inode.mtime, " ", inode.ctime);
+  return stem_for_name(source) + to_hex(hash_chunk(version)).substr(0, kVersionDigits);
+}
+
+std::string new_staging_name(const TreeEntry& source) {
+  std::random_device random;
+  const std::string digits = to_hex(hash_chunk(concat(random(), " ", random())));
+  return stem_for_version(source) + digits.substr(0, kStagingDigits - kNameDigits - kVersionDigits);
 }
 
 // A hard link cannot leave its volume or disk, so a source has one copy on each.
@@ -219,7 +238,7 @@ class Pass {
     if (first == first_links_.end()) return {};
     if (!name.old) return to_.link(name.folder, name.source.name(), first->second);
     TreeEntry staged = first->second;
-    staged.path = name.folder.path_of(staging_name(name.source));
+    staged.path = name.folder.path_of(new_staging_name(name.source));
     AHEAD_TRY(to_.link(name.folder, staged.name(), first->second));
     return to_.rename(name.folder, staged, *name.old);
   }
@@ -251,10 +270,11 @@ class Pass {
                       std::map<std::string_view, const TreeEntry*>& copies) {
     const auto sources = by_name(wanted);
     std::set<std::string, std::less<>> own_names;
-    for (const TreeEntry& source : wanted) own_names.insert(staging_name(source));
+    for (const TreeEntry& source : wanted) own_names.insert(stem_for_name(source));
     for (const auto& [name, copy] : copies) {
       if (is_staged(*copy) && !sources.contains(name) &&
-          (options_.mirror || own_names.contains(name)))
+          (options_.mirror ||
+           own_names.contains(name.substr(0, kStagingPrefix.size() + kNameDigits))))
         leftovers_.emplace(name, copy);
     }
     for (const auto& [name, copy] : leftovers_) copies.erase(name);
@@ -398,16 +418,17 @@ class Pass {
       if (file.old) AHEAD_TRY(to_.remove(folder, *file.old));
       return create_like(source, folder, source.name());
     }
-    const std::string name = staging_name(source);
-    if (const auto leftover = leftovers_.extract(name)) {
-      const TreeEntry& start = *leftover.mapped();
+    const std::string stem = stem_for_version(source);
+    if (const auto leftover = leftovers_.lower_bound(stem);
+        leftover != leftovers_.end() && leftover->first.starts_with(stem)) {
+      const TreeEntry& start = *leftovers_.extract(leftover).mapped();
       const bool is_ours = is_own_attempt(start, source) && start.inode.links == 1;
       const Result<bool> fits = is_ours ? is_start_of(start, source) : false;
       AHEAD_TRY(fits);
       if (*fits) return start;
       AHEAD_TRY(to_.remove(folder, start));
     }
-    return create_like(source, folder, name);
+    return create_like(source, folder, new_staging_name(source));
   }
 
   bool is_own_attempt(const TreeEntry& copy, const TreeEntry& source) const {
