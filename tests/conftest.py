@@ -5,6 +5,7 @@ import threading
 
 import pytest
 from harness import Defect, Lab
+from harness.outage import LabBesideOutage
 
 pytest_plugins = ["harness.durations", "pytester"]
 
@@ -32,12 +33,15 @@ def lab_options(test):
 def lab(request):
     """One server, unless the test is marked as in @pytest.mark.lab(servers=3).
 
-    Clients take read leases if the mark says leases=True. If it says nothing, they do with AHEAD_LEASES=on in the environment."""
+    Clients take read leases if the mark says leases=True. If it says nothing, they do with AHEAD_LEASES=on in the environment.
+    With AHEAD_GROUP_DOWN=on, or the mark's group_down=True, a lab of one server has a second group, which is down."""
     options = lab_options(request.node)
+    is_single = options.get("servers", 1) == 1
+    kind = LabBesideOutage if options.pop("group_down", os.environ.get("AHEAD_GROUP_DOWN") == "on" and is_single) else Lab
     if "leases" not in options:
         options["leases"] = options["outages_outlast_leases"] = os.environ.get("AHEAD_LEASES") == "on"
     seconds = options.pop("seconds", 240)
-    with Lab(**options) as started:
+    with kind(**options) as started:
         # Nothing else frees a test that hangs inside a call on the mount.
         watchdog = threading.Timer(seconds, started.down)
         watchdog.start()

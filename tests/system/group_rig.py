@@ -1,11 +1,5 @@
 """For tests with a group that is down."""
-import subprocess
-
 import pytest
-from harness import BIN
+from harness.outage import is_in_trouble  # noqa: F401
 
 TWO_SINGLE_SERVERS = pytest.mark.lab(servers=2, groups=2, leases=True)
-
-
-def is_in_trouble(client):
-    return subprocess.run([BIN / "ahead", "status", client.mount], capture_output=True).returncode == 1

@@ -85,6 +85,10 @@ class Daemon final : public Client {
   Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
   bool is_cut_off() const override { return is_cut_off_; }
+  bool is_cut_off(Ino ino) const override {
+    const std::lock_guard lock(down_mutex_);
+    return held_up_.contains(volume_of(ino));
+  }
   std::chrono::nanoseconds down_alone_for(Ino ino) const override {
     const std::lock_guard lock(down_mutex_);
     const auto since = down_since_.find(volume_of(ino));
@@ -349,6 +353,9 @@ class Daemon final : public Client {
 
   void note_volumes_down() {
     const std::lock_guard lock(down_mutex_);
+    held_up_ = engine_.router().volumes_down();
+    held_up_.merge(engine_.router().volumes_at_impasse(
+        [this](StreamId stream) { return !jobs_.may_send_more(stream); }));
     const auto before = std::exchange(down_since_, {});
     for (const VolumeId volume : engine_.router().volumes_down_alone())
       down_since_[volume] = before.contains(volume) ? before.at(volume) : Clock::now();
@@ -393,9 +400,23 @@ class Daemon final : public Client {
       done(is_busy ? Error{EBUSY, "the job's last batches are on their way"} : Status());
     });
     AHEAD_TRY(is_quiet);
-    const auto reply = ask(FenceStream{root_of(volume), stream});
-    AHEAD_TRY(reply);
-    return reply->applied;
+    // All folders are recovered on one thread, so it waits for no volume that is down.
+    const Error down{EBUSY, "the servers do not answer"};
+    if (is_cut_off(root_of(volume))) return down;
+    const auto promise = std::make_shared<std::promise<Reply>>();
+    std::future<Reply> answer = promise->get_future();
+    asio::post(io_, [=, this] {
+      engine_.router().ask(FenceStream{root_of(volume), stream}, Lane::urgent,
+                           [promise](Reply reply) { promise->set_value(std::move(reply)); });
+    });
+    while (answer.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
+      if (is_cut_off(root_of(volume))) return down;
+    }
+    const Reply reply = answer.get();
+    if (reply.error == EPROTONOSUPPORT)
+      return Error{kRedoLogUnusable, "the servers are too old to say what was saved"};
+    if (reply.error) return call<Error>([&](auto done) { done(engine_.explain(reply.error)); });
+    return reply.applied;
   }
 
   // Takes the blocks at the front that are cached, since a want may bring no more than some of
@@ -436,6 +457,7 @@ class Daemon final : public Client {
   // threads post later, and a stream's batches would lose their order.
   asio::io_context io_;
   std::atomic<bool> is_cut_off_ = false;
+  std::set<VolumeId> held_up_;  // under `down_mutex_`
   mutable std::mutex down_mutex_;
   std::map<VolumeId, Clock::time_point> down_since_;
   std::atomic<uint64_t> last_unsaved_writes_ = 0;

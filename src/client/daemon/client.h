@@ -46,7 +46,9 @@ class Client {
   virtual const Identity& user() const = 0;  // whose groups may change at any time
   virtual Time now() const = 0;  // corrected for clock skew: the time to put in a Mutation
   virtual Time round_trip() const = 0;
-  virtual bool is_cut_off() const = 0;  // servers have not answered for some seconds
+  virtual bool is_cut_off() const = 0;  // from any volume that something waits for
+  // The servers that a call about this inode needs have not answered for some seconds.
+  virtual bool is_cut_off(Ino ino) const = 0;
   // For how long that has been so of this inode's volume, and not of some other. Otherwise 0.
   virtual std::chrono::nanoseconds down_alone_for(Ino ino) const = 0;
   // For Batch::expires: the clock of this inode's sequencer shows at least that now. Empty if the

@@ -49,6 +49,8 @@ class JobDeadlines {
   uint64_t add(StreamId job, bool is_patient);
   // Whatever is sent for it from then on has expired already.
   void remove(StreamId job);
+  // By then all that has been sent for it has been judged or has expired.
+  Clock::time_point quiet_at(StreamId job) const { return jobs_.at(job).sender->quiet_at; }
   bool is_alive(StreamId job) const;
   bool is_patient(StreamId job) const { return is_alive(job) && jobs_.at(job).is_patient; }
   // Its command has ended in good order, so its background processes may outlive `ahead run`.

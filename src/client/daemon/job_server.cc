@@ -187,6 +187,7 @@ void JobServer::finish(Job& job) {
   for (const auto& [file, write] : job.long_writes) kept_files_ -= write.is_kept;
   if (job.warmer) std::exchange(job.warmer, {})->stop();
   if (!job.stream) return;
+  job.quiet_at = engine_.job_deadlines().quiet_at(*job.stream);
   engine_.job_deadlines().remove(*job.stream);
   engine_.warnings().forget(*job.stream);
   if (job.status.misses > 0 || !history_.knows(job.hello)) {
@@ -263,7 +264,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .lease_reader = static_cast<uint16_t>(job->lease_reader),
                           .boot_time = boot_time(),
                           .groups_generation = engine_.groups_generation(),
-                          .cannot_fence = link.version() < kFenceStreamVersion,
+                          .cannot_fence = engine_.router().has_met_older_than(kFenceStreamVersion),
                           .cannot_move_locks = !can_move_locks(engine_.router(), link),
                           .has_no_holds = !clock_keeps_running_,
                           .exit_ticket = ExitTable::exit_file() ? ticket : 0,
@@ -375,6 +376,7 @@ void JobServer::send_unsent(const JobPtr& job) {
   if (!job->socket && !locks.end_job(*job->stream, wake)) return;
   barred_jobs_.erase(job);
   if (!job->socket) engine_.closed_files().end_job(*job->stream);
+  if (!job->socket) free_locks_once_quiet(job);
   if (!job->socket) end_stream(*job->stream, job->temp_place);
 }
 
@@ -404,13 +406,14 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
     write.unjudged_parts++;
     write.expects_part = is_unfinished;
   }
+  if (unsent.number != 0) job->guarded_batches.insert(unsent.number);
   engine_.submit(
       std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
       [this, job, parts, spoiled, changes, charged = unsent.charge, number = unsent.number,
        takes_lock = unsent.takes_lock](Result<Verdict> verdict) {
         mapped_files_.note_verdict(changes,
                                    verdict && verdict->outcome == Verdict::Outcome::passed);
-        engine_.held_locks().note_verdict(number);
+        if (job->guarded_batches.erase(number) > 0) engine_.held_locks().note_verdict(number);
         note_judged_parts(*job, parts, verdict && verdict->outcome == Verdict::Outcome::passed);
         if (takes_lock && job->socket && verdict && verdict->outcome == Verdict::Outcome::passed)
           engine_.held_locks().add_job(job->status.pid, *job->stream);
@@ -428,6 +431,7 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
       },
       job->lease_reader);
   uses_ += job->usage.size() - uses_before;
+  pass_cancelled_batches(*job);
   refresh_space();
 }
 
@@ -442,7 +446,7 @@ void JobServer::handle(const JobPtr& job, Want want) {
   auto ask = [this, job, want = std::move(want), charged = charge(job, kQuestionBytes)] {
     engine_.want(
         want,
-        [this, job, want, charged](int error) {
+        [this, job, want, charged, noted = note_question(job, want)](int error) {
           if (asks_again(job, error, want)) return;
           if (error == EIO) return send(*job, JobRefused{engine_.explain(error).message});
           send(*job, Supplied{want.id, error});
@@ -454,7 +458,8 @@ void JobServer::handle(const JobPtr& job, Want want) {
 
 void JobServer::handle(const JobPtr& job, MoreInos) {
   engine_.take_numbers(
-      kJobInos, [this, job, charged = charge(job, kQuestionBytes)](Result<InoRange> numbers) {
+      kJobInos, [this, job, charged = charge(job, kQuestionBytes),
+                 noted = note_question(job, {.ino = Ino::root})](Result<InoRange> numbers) {
         if (!numbers && asks_again(job, numbers.error().code, MoreInos{})) return;
         send(*job, numbers ? ToJob(*numbers) : JobRefused{numbers.error().message});
       });
@@ -462,21 +467,24 @@ void JobServer::handle(const JobPtr& job, MoreInos) {
 
 void JobServer::handle(const JobPtr& job, AskLock ask) {
   ask.test.wanted.stream = job->stream.value_or(StreamId{});
-  engine_.fetcher().fetch({ask.test}, [this, job, ask, charged = charge(job, kQuestionBytes)](
-                                          Fetcher::Outcome& outcome) {
-    if (asks_again(job, outcome.error, ask)) return;
-    send(*job, LockReport{ask.id, outcome.error, outcome.last.conflict});
-  });
+  engine_.fetcher().fetch(
+      {ask.test}, [this, job, ask, charged = charge(job, kQuestionBytes),
+                   noted = note_question(job, {.ino = ask.test.ino})](Fetcher::Outcome& outcome) {
+        if (asks_again(job, outcome.error, ask)) return;
+        send(*job, LockReport{ask.id, outcome.error, outcome.last.conflict});
+      });
 }
 
 void JobServer::handle(const JobPtr& job, AskLink ask) {
   if (ask.is_final && job->stream) engine_.job_deadlines().detach(*job->stream);
+  if (ask.probed && job->stream) return engine_.router().aim(*job->stream, *ask.probed);
   const Link& link = engine_.link();
+  const std::string trouble = trouble_of(*job);
   job->is_under_lock = engine_.held_locks().does_mount_hold_any(job->guards);
   send(*job, LinkReport{.round_trip = link.timing().round_trip(),
                         .bytes_sent = engine_.router().bytes_sent() - job->sent_before,
                         .bytes_received = engine_.router().bytes_received() - job->received_before,
-                        .trouble = engine_.router().trouble(),
+                        .trouble = trouble.empty() ? engine_.router().trouble() : trouble,
                         .space = std::exchange(job->space, {}),
                         .clock_offset = engine_.clock_offset_for_jobs(),
                         .user = engine_.user(),
@@ -484,7 +492,12 @@ void JobServer::handle(const JobPtr& job, AskLink ask) {
                         .is_final = ask.is_final,
                         .loss = job->loss,
                         .losers = {job->losers.begin(), job->losers.end()},
-                        .is_under_lock = job->is_under_lock});
+                        .is_under_lock = job->is_under_lock,
+                        .is_spared = trouble.empty(),
+                        .down_alone = engine_.router().volumes_down_alone()});
+  // Not at once, since a link may be in the middle of something.
+  if (!trouble.empty())
+    asio::post(retry_.get_executor(), [this, job] { pass_cancelled_batches(*job); });
 }
 
 void JobServer::handle(const JobPtr& job, OpenFiles files) {

@@ -122,6 +122,9 @@ class JobServer {
     int loss = 0;  // see LinkReport
     std::set<uint32_t> losers;
     std::optional<SeenPlace> temp_place;
+    std::list<Want> questions;           // that await an answer, for the inodes that they name
+    std::set<uint64_t> guarded_batches;  // submitted and unjudged, by UnsentBatch::number
+    Clock::time_point quiet_at;          // once it has gone: see JobDeadlines
   };
   using JobPtr = std::shared_ptr<Job>;
 
@@ -149,6 +152,11 @@ class JobServer {
   void repeat_verdict(const JobPtr& job, Batch batch);
   bool asks_again(const JobPtr& job, int error, ToDaemon question);
   void forget_stream(StreamId stream);
+  // For as long as the result lives.
+  static Charge note_question(const JobPtr& job, Want about);
+  std::string trouble_of(const Job& job) const;
+  void pass_cancelled_batches(const Job& job);
+  void free_locks_once_quiet(const JobPtr& job);
   void share_undo();
   void refresh_space();
   void handle(const JobPtr& job, JobHello hello);

@@ -53,6 +53,11 @@ void DemandFetcher::count_readers(const Waiter& waiter, int change) {
   if (waiter.want.kind == Want::Kind::content) read_ahead_.count_readers(change);
 }
 
+void DemandFetcher::stop_sharing(const Waiter& waiter) {
+  const auto asked = asked_.find({waiter.want.kind, waiter.want.ino, waiter.want.name});
+  if (asked != asked_.end() && asked->second == &waiter) asked_.erase(asked);
+}
+
 // The server that hid it may not yet have heard that the user has joined the file's group.
 void DemandFetcher::reveal(Ino file, Done done) {
   const auto is_hidden = [this, file] {
@@ -72,6 +77,7 @@ void DemandFetcher::look_again() {
     const auto outcome = advance(waiter);
     if (!outcome) return false;
     count_readers(*waiter, -1);
+    stop_sharing(*waiter);
     finished.emplace_back(std::move(waiter->done), *outcome);
     return true;
   });
@@ -114,10 +120,10 @@ void DemandFetcher::note_successor(const Waiter& waiter, const Inode& file) {
 
 void DemandFetcher::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order order, bool shared) {
   const Question question{waiter->want.kind, waiter->want.ino, waiter->want.name};
-  if (shared && !asked_.insert(question).second) return;
+  if (shared && !asked_.emplace(question, waiter.get()).second) return;
   waiter->asking = true;
   fetcher_.fetch(std::move(order), [=, this](Fetcher::Outcome& outcome) {
-    if (shared) asked_.erase(question);
+    stop_sharing(*waiter);
     waiter->asking = waiter->want.fresh = false;
     waiter->answers++;
     // Small files and the targets of links come unasked with their names.
@@ -208,8 +214,8 @@ std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>&
   }
   uint64_t asked = want.offset;
   // The first blocks come with the index, so nobody could know their hashes.
-  const bool comes_with_root = want.offset < kMiB && fetcher_.is_coming(want.root);
-  if (!comes_with_root && !fetcher_.is_coming(missing->hash)) {
+  const bool comes_with_root = want.offset < kMiB && fetcher_.is_coming(want.ino, want.root);
+  if (!comes_with_root && !fetcher_.is_coming(want.ino, missing->hash)) {
     const uint64_t least = read_ahead_.is_another_jump(content, want.offset) ? 1 : kUrgentBytes;
     const uint64_t length = want.offset == 0 ? kMiB : std::clamp(want.length, least, kMiB);
     asked = std::min(want.offset + std::min(length, share), want.size);

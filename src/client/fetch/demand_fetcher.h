@@ -3,7 +3,7 @@
 #pragma once
 
 #include <list>
-#include <set>
+#include <map>
 
 #include "client/fetch/prefetcher.h"
 #include "client/fetch/read_ahead.h"
@@ -56,6 +56,7 @@ class DemandFetcher {
   std::optional<int> advance_content(const std::shared_ptr<Waiter>& waiter);
 
   void count_readers(const Waiter& waiter, int change);
+  void stop_sharing(const Waiter& waiter);
   void reveal(Ino file, Done done);
   bool has_metadata(const Want& want) const;
   std::optional<TreeNode> first_missing(Want& want, bool checks_files = true);
@@ -70,7 +71,9 @@ class DemandFetcher {
   ReadAhead read_ahead_;
   uint64_t misses_ = 0;
   std::list<std::shared_ptr<Waiter>> waiters_;
-  std::set<Question> asked_;  // so that many processes that want one thing ask once
+  // So that many processes that want one thing ask once. Only while the asker waits: the rest of
+  // its path may lead into a volume that is down.
+  std::map<Question, const Waiter*> asked_;
 };
 
 }  // namespace ahead::client

@@ -4,6 +4,22 @@
 #include "client/fetch/block_writer.h"
 
 namespace ahead::client {
+namespace {
+
+std::optional<VolumeId> only_volume_of(const std::vector<Ino>& inos) {
+  const auto is_elsewhere = [&](Ino ino) { return volume_of(ino) != volume_of(inos.front()); };
+  if (inos.empty() || std::ranges::any_of(inos, is_elsewhere)) return std::nullopt;
+  return volume_of(inos.front());
+}
+
+std::optional<VolumeId> only_volume_of(const Request::Question& question) {
+  if (const auto* content = std::get_if<FetchContent>(&question)) return volume_of(content->ino);
+  if (const auto* files = std::get_if<FetchInodes>(&question)) return only_volume_of(files->inos);
+  if (const auto* tree = std::get_if<FetchTree>(&question)) return only_volume_of(tree->folders);
+  return std::nullopt;
+}
+
+}  // namespace
 
 struct Fetcher::Progress {
   void note_stored(const Status& stored) {
@@ -14,6 +30,7 @@ struct Fetcher::Progress {
     outcome.lost_only_content = true;
   }
 
+  VolumeId volume{};
   std::vector<Hash> chunks;
   std::vector<Ino> trees;
   Done done;
@@ -24,11 +41,15 @@ struct Fetcher::Progress {
 };
 
 void Fetcher::fetch(Order order, Done done) {
-  const auto progress = std::make_shared<Progress>(order.chunks);
+  const auto progress = std::make_shared<Progress>();
   progress->done = std::move(done);
-  if (const auto* tree = std::get_if<FetchTree>(&order.question); tree && !order.is_survey)
-    progress->trees = tree->folders;
-  chunks_.insert(progress->chunks.begin(), progress->chunks.end());
+  if (const std::optional<VolumeId> volume = only_volume_of(order.question)) {
+    progress->volume = *volume;
+    progress->chunks = order.chunks;
+    if (const auto* tree = std::get_if<FetchTree>(&order.question); tree && !order.is_survey)
+      progress->trees = tree->folders;
+  }
+  chunks_[progress->volume].insert(progress->chunks.begin(), progress->chunks.end());
   trees_.insert(progress->trees.begin(), progress->trees.end());
 
   progress->is_bulk = order.lane == Lane::bulk;
@@ -83,21 +104,24 @@ void Fetcher::store_later(const std::shared_ptr<Progress>& progress, std::vector
 void Fetcher::end_part(Progress& progress) {
   if (--progress.open_parts == 0) {
     open_bulk_fetches_ -= progress.is_bulk;
-    for (const Hash& hash : progress.chunks) chunks_.erase(chunks_.find(hash));
+    auto& coming = chunks_.at(progress.volume);
+    for (const Hash& hash : progress.chunks) coming.erase(coming.find(hash));
     for (const Ino folder : progress.trees) trees_.erase(trees_.find(folder));
     if (progress.done) progress.done(progress.outcome);
   }
   on_arrival_();
 }
 
-bool Fetcher::lacks(const Hash& chunk) const {
-  return !chunk.empty() && chunk != kHiddenContent && !is_coming(chunk) &&
+bool Fetcher::lacks(Ino file, const Hash& chunk) const {
+  return !chunk.empty() && chunk != kHiddenContent && !is_coming(file, chunk) &&
          !cache_.view().find_chunk(chunk);
 }
 
 bool Fetcher::is_coming(Ino folder) const {
   bool coming = trees_.contains(folder);
-  climb(cache_.index(), folder, [&](Ino parent, Ino) { coming |= trees_.contains(parent); });
+  climb(cache_.index(), folder, [&](Ino parent, Ino) {
+    coming |= volume_of(parent) == volume_of(folder) && trees_.contains(parent);
+  });
   return coming;
 }
 

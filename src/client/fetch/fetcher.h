@@ -1,6 +1,7 @@
 // Asks the servers for facts, puts the answers in the cache, and knows what is on its way.
 #pragma once
 
+#include <map>
 #include <unordered_set>
 
 #include "client/fetch/cache_filler.h"
@@ -55,9 +56,13 @@ class Fetcher {
   // `done` is never called before this returns.
   void fetch(Order order, Done done = {});
 
-  bool is_coming(const Hash& chunk) const { return chunks_.contains(chunk); }
+  // These count only what has been asked of that inode's volume alone, since any other may be down.
+  bool is_coming(Ino file, const Hash& chunk) const {
+    const auto coming = chunks_.find(volume_of(file));
+    return coming != chunks_.end() && coming->second.contains(chunk);
+  }
   // Neither cached nor on its way.
-  bool lacks(const Hash& chunk) const;
+  bool lacks(Ino file, const Hash& chunk) const;
   // Whether a tree that holds the folder is on its way. Its budget may not reach that far.
   bool is_coming(Ino folder) const;
 
@@ -77,7 +82,7 @@ class Fetcher {
   BlockWriter& blocks_;
   Route& route_;
   std::function<void()> on_arrival_;
-  std::unordered_multiset<Hash> chunks_;
+  std::map<VolumeId, std::unordered_multiset<Hash>> chunks_;
   std::unordered_multiset<Ino> trees_;
   size_t open_bulk_fetches_ = 0;
 };

@@ -23,7 +23,7 @@ void LargeFiles::add(const Inode& file) {
     queue_.push_back({content});
     pump();
   };
-  if (!fetcher_.lacks(file.content)) return enqueue();
+  if (!fetcher_.lacks(file.ino, file.content)) return enqueue();
   const FetchContent question{file.ino, file.content, {{0, file.size}}, FetchContent::Parts::index};
   fetcher_.fetch({question}, [enqueue](Fetcher::Outcome&) { enqueue(); });
 }

@@ -28,7 +28,8 @@ Gaps find_gaps(const Fetcher& fetcher, const Content& content, uint64_t offset, 
         break;
       }
       walk.enter(*node, *index);
-    } else if (fetcher.lacks(node->hash) && !std::ranges::count(gaps.leaves.chunks, node->hash)) {
+    } else if (fetcher.lacks(content.ino, node->hash) &&
+               !std::ranges::count(gaps.leaves.chunks, node->hash)) {
       gaps.leaves.chunks.push_back(node->hash);
       question.ranges.push_back({node->offset, kBlockBytes});
     }

@@ -34,7 +34,8 @@ void Replay::pump() {
     for (size_t i = 0; i < kRequestFiles && !files_.empty(); i++, files_.pop_front()) {
       if (take_if_large(files_.front())) continue;
       const auto known = index.last_known(files_.front());
-      if (!known || fetcher_.lacks(known->content)) files.inos.push_back(files_.front());
+      if (!known || fetcher_.lacks(known->ino, known->content))
+        files.inos.push_back(files_.front());
     }
     if (!files.inos.empty()) fetch(std::move(files));
   }

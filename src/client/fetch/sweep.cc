@@ -21,7 +21,7 @@ constexpr uint64_t kNamesBudget = 256 * kKiB;  // they cost the server more for 
 std::optional<Inode> lacking_content(const Fetcher& fetcher, Ino file) {
   const auto inode = fetcher.cache().index().last_known(file);
   const bool small = inode && inode->size <= kPrefetchedFileBytes;
-  return small && fetcher.lacks(inode->content) ? inode : std::nullopt;
+  return small && fetcher.lacks(file, inode->content) ? inode : std::nullopt;
 }
 
 SmallFiles take_small_files(const Fetcher& fetcher, std::deque<Ino>& files, uint64_t bytes) {
@@ -30,6 +30,7 @@ SmallFiles take_small_files(const Fetcher& fetcher, std::deque<Ino>& files, uint
   std::unordered_set<Hash> asked;
   for (; !files.empty() && taken.bytes < bytes && asked.size() < kRequestFiles; files.pop_front()) {
     const auto inode = lacking_content(fetcher, files.front());
+    if (inode && !asked.empty() && volume_of(inode->ino) != volume_of(question.inos.front())) break;
     if (!inode || !asked.insert(inode->content).second) continue;
     question.inos.push_back(inode->ino);
     taken.order.chunks.push_back(inode->content);

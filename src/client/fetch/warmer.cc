@@ -73,7 +73,7 @@ void Warmer::survey() {
     progress_.files++;
     progress_.bytes += inode->size;
     if (inode->size <= kPrefetchedFileBytes) {
-      if (!fetcher_.lacks(inode->content)) continue;
+      if (!fetcher_.lacks(inode->ino, inode->content)) continue;
       small_.push_back(inode->ino);
     } else {
       for (uint64_t at = 0; at < std::min(inode->size, capacity); at += piece) {

@@ -16,7 +16,7 @@ constexpr auto kPause = 5ms;
 DentryTracker::DentryTracker(Share& share, SelfAccess& self_access)
     : share_(share),
       self_access_(self_access),
-      corrector_([this](std::stop_token stop) { correct_doubtful(stop); }) {
+      starter_([this](std::stop_token stop) { start_correctors(stop); }) {
   share_.client().hear_of_names([this](const Names& names) {
     for (const Name& name : names.names) saw({names.folder, name.name}, name.ino);
   });
@@ -90,8 +90,9 @@ void DentryTracker::correct_now(Ino folder) {
   std::unique_lock lock(mutex_);
   if (!folders_.contains(folder)) return;
   doubt(folder);
-  std::erase(doubtful_, folder);
-  doubtful_.push_front(folder);
+  std::deque<Ino>& doubtful = correctors_[volume_of(folder)].doubtful;
+  std::erase(doubtful, folder);
+  doubtful.push_front(folder);
   changed_.wait_for(lock, patience, [&, before = folders_[folder].tries] {
     return !folders_.contains(folder) || folders_[folder].tries > before;
   });
@@ -111,7 +112,7 @@ Ino DentryTracker::removed_from(Ino folder) {
 
 void DentryTracker::doubt(Ino folder) {
   if (std::exchange(folders_.at(folder).tries_left, kTries) > 0) return;
-  doubtful_.push_back(folder);
+  correctors_[volume_of(folder)].doubtful.push_back(folder);
   changed_.notify_all();
 }
 
@@ -131,7 +132,7 @@ Ino DentryTracker::take(const Place& place) {
   return occupant.mapped();
 }
 
-void DentryTracker::check_working_folders() {
+void DentryTracker::note_working_folders() {
   const std::set<Ino> working = working_folders(self_access_.device());
   std::map<Ino, Place> places;
   std::unique_lock lock(mutex_);
@@ -140,35 +141,65 @@ void DentryTracker::check_working_folders() {
       at = places[at].folder;
     }
   }
-  lock.unlock();
-  if (places.empty()) return;
-  StepWriter steps;
   for (const auto& [folder, place] : places) {
-    if (place != Place{})
-      steps.add(Guess{Aspect::name, place.folder, place.name, uint64_t(folder)});
+    if (place == Place{}) {
+      doubt(folder);
+    } else {
+      correctors_[volume_of(place.folder)].unchecked[folder] = place;
+    }
   }
+}
+
+void DentryTracker::check_places(const std::map<Ino, Place>& places) {
+  StepWriter steps;
+  for (const auto& [folder, place] : places)
+    steps.add(Guess{Aspect::name, place.folder, place.name, uint64_t(folder)});
   std::ignore =
       share_.submit(std::move(steps)).get();  // if it fails, its verdict corrects the cache
-  lock.lock();
+  const std::lock_guard lock(mutex_);
   for (const auto& [folder, place] : places) {
     const bool stays = share_.cache().find_name(place.folder, place.name) == folder;
     if (!stays && folders_.contains(folder)) doubt(folder);
   }
 }
 
-void DentryTracker::correct_doubtful(std::stop_token stop) {
+void DentryTracker::start_correctors(std::stop_token stop) {
+  const auto is_due = [](const auto& one) {
+    return one.second.has_work() && !one.second.is_running;
+  };
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return news_lost_ || !doubtful_.empty(); }) &&
-         !stop.stop_requested()) {
-    if (doubtful_.empty()) {
-      news_lost_ = false;
+  while (changed_.wait(lock, stop, [&] {
+    return news_lost_ || std::ranges::any_of(correctors_, is_due);
+  }) && !stop.stop_requested()) {
+    if (std::exchange(news_lost_, false)) {
       lock.unlock();
-      check_working_folders();
+      note_working_folders();
       lock.lock();
       continue;
     }
-    const Ino folder = doubtful_.front();
-    doubtful_.pop_front();
+    Corrector& corrector = std::ranges::find_if(correctors_, is_due)->second;
+    try {
+      corrector.thread =
+          std::jthread([this, &corrector, stop] { correct_doubtful(corrector, stop); });
+      corrector.is_running = true;
+    } catch (const std::system_error&) {
+      changed_.wait_for(lock, stop, kPause, [] { return false; });  // until a thread has ended
+    }
+  }
+}
+
+void DentryTracker::correct_doubtful(Corrector& corrector, std::stop_token stop) {
+  std::unique_lock lock(mutex_);
+  while ((corrector.is_running = corrector.has_work() && !stop.stop_requested())) {
+    if (corrector.doubtful.empty()) {
+      const std::map<Ino, Place> places = std::exchange(corrector.unchecked, {});
+      lock.unlock();
+      check_places(places);
+      lock.lock();
+      continue;
+    }
+    const Ino folder = corrector.doubtful.front();
+    corrector.doubtful.pop_front();
     if (!folders_.contains(folder)) continue;
     // A doubt that arises meanwhile queues it again.
     const int tries_left = std::exchange(folders_[folder].tries_left, 0) - 1;

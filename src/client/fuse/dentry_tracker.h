@@ -60,12 +60,24 @@ class DentryTracker {
     Clock::time_point moved_at;
   };
 
+  // Each volume has its own, since any may be down. The thread lives only while there is work.
+  struct Corrector {
+    bool has_work() const { return !doubtful.empty() || !unchecked.empty(); }
+
+    std::deque<Ino> doubtful;
+    std::map<Ino, Place> unchecked;  // working folders, and those above them
+    bool is_running = false;
+    std::jthread thread;
+  };
+
   void doubt(Ino folder);
   void put(Ino folder, const Place& place);
   Ino take(const Place& place);
-  // Doubts the working folders, and those above them, that are no longer in their places.
-  void check_working_folders();
-  void correct_doubtful(std::stop_token stop);
+  void note_working_folders();
+  // Doubts those that are no longer in their places.
+  void check_places(const std::map<Ino, Place>& places);
+  void start_correctors(std::stop_token stop);
+  void correct_doubtful(Corrector& corrector, std::stop_token stop);
   // Where the kernel has it afterwards. ENOENT if it has been removed.
   Result<Place> correct(Ino folder, bool fresh);
   Result<Place> place_of(const Inode& folder);
@@ -77,10 +89,10 @@ class DentryTracker {
   std::condition_variable_any changed_;
   std::map<Ino, Known> folders_;
   std::map<Place, Ino> occupants_;
-  std::deque<Ino> doubtful_;
   bool news_lost_ = false;
   uint64_t renames_ = 0;
-  std::jthread corrector_;
+  std::map<VolumeId, Corrector> correctors_;
+  std::jthread starter_;
 };
 
 }  // namespace ahead::client::mount

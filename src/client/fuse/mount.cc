@@ -26,8 +26,8 @@ void negotiate(void*, fuse_conn_info* connection) {
                      (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
                       FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_IOCTL_DIR);
   connection->want |= FUSE_CAP_DONT_MASK;  // a folder's default list overrules the umask
-  connection->max_background = 256;
-  connection->congestion_threshold = 192;
+  // These are for the whole mount, so a volume that is down must not use them up.
+  connection->max_background = connection->congestion_threshold = UINT16_MAX;
 }
 
 fuse_lowlevel_ops all_operations() {

@@ -32,12 +32,12 @@ Kind kind_of(const fuse_in_header& header, std::span<const char> request) {
       return Kind::close;
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
-      return Kind::own;
+      return Kind::release;
     case FUSE_READ:
       return Kind::read;
     case FUSE_WRITE:
       return part_at<fuse_write_in>(request, sizeof header).write_flags & FUSE_WRITE_CACHE
-                 ? Kind::own
+                 ? Kind::pages
                  : Kind::bytes;
     case FUSE_GETATTR:
       return part_at<fuse_getattr_in>(request, sizeof header).getattr_flags & FUSE_GETATTR_FH

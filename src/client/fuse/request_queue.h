@@ -8,8 +8,6 @@
 // - Each Kind has an allowance of its own, and waits only for later kinds.
 // - A request for a file's bytes may wait for another about the same file, since that one's caller
 //   has the file or a page of it locked in the kernel. So that one passes the queue.
-// - The kernel has only `max_background` reads ahead, RELEASEs and writes of pages on the way at
-//   once. So none of them may queue behind a request that waits for pages to be written.
 // - Those who wait for a lock take turns: see Workers::is_wanted_elsewhere().
 // - Each volume can always have a few threads, so one that is down stops no other.
 #pragma once
@@ -38,9 +36,10 @@ class RequestQueue {
     close,
     bytes,  // but for reading them
     read,
-    // The daemon's own, of which each running request makes one at a time, and RELEASE and the
-    // writing of pages, which the kernel limits. So these run out only if the daemon calls itself
-    // without end.
+    release,
+    pages,  // the writing of a mapping's
+    // The daemon's own, of which each running request makes one at a time. So these run out only if
+    // the daemon calls itself without end.
     own,
   };
 

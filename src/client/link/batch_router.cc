@@ -41,6 +41,10 @@ void BatchRouter::survey(const Batch& batch, OpenBatch& open) {
     const bool takes = mutation->mode != F_UNLCK;
     if (takes || (mutation->offset == 0 && mutation->length == 0))
       open.locks.emplace_back(lock, takes);
+    if (mutation->mode == Mutation::kTakeOver) {
+      open.taken_over.emplace_back(StreamId{mutation->offset},
+                                   LockId{mutation->ino, mutation->length, std::get<bool>(lock)});
+    }
   }
 }
 
@@ -50,6 +54,7 @@ std::shared_ptr<const Batch> BatchRouter::submit(Batch batch, Session::OnJudgeme
   Stream& stream = streams_[id];
   OpenBatch& open = stream.open.emplace_back(
       OpenBatch{batch.id, batch.after, batch.guards, std::move(done), deduplication});
+  open.volume = std::exchange(stream.aimed_at, {});
   survey(batch, open);
   // The hashes are kept by where the bytes lie, so they are of no use for a copy of the batch.
   open.deduplication.hashes = nullptr;
@@ -62,6 +67,23 @@ std::shared_ptr<const Batch> BatchRouter::submit(Batch batch, Session::OnJudgeme
   stream.is_advancing = was_advancing;
   advance(id);
   return kept;
+}
+
+void BatchRouter::skip_forgotten(StreamId id) {
+  const auto found = streams_.find(id);
+  if (found == streams_.end() || found->second.is_advancing) return;
+  Stream& stream = found->second;
+  size_t forgotten = 0;
+  for (size_t next = 1; next < stream.open.size() && !stream.open[next - 1].mutates; next++) {
+    if (stream.open[next].after == 0) forgotten = next;
+  }
+  if (forgotten == 0) return;
+  stream.awaits_volume.reset();
+  stream.is_advancing = true;
+  for (; forgotten > 0; forgotten--)
+    deliver_first(stream, Judgement{{id, stream.open.front().id, Outcome::skipped}});
+  stream.is_advancing = false;
+  advance(id);
 }
 
 void BatchRouter::end_stream(StreamId id) {
@@ -138,7 +160,9 @@ bool BatchRouter::deliver_first(Stream& stream, Result<Judgement> answer) {
         continue;
       }
       stream.locks.insert(lock);
-      stream.last_locked_in = first.sent_to;
+    }
+    for (const auto& [giver, lock] : first.taken_over) {
+      if (streams_.contains(giver)) streams_.at(giver).locks.erase(lock);
     }
   }
   first.done(*first.batch, std::move(answer));
@@ -160,10 +184,12 @@ void BatchRouter::try_again(StreamId id, Stream& stream) {
     return;
   }
   // Its own link to that volume tells the user what the job is waiting for, and knows when to stop.
-  stream.awaits_volume = true;
-  volumes_.await(*unreachable, [this, id](const Status& answered) {
+  stream.awaits_volume = unreachable;
+  volumes_.await(*unreachable, [this, id, attempt = stream.attempt](const Status& answered) {
+    if (!streams_.contains(id)) return;
     Stream& waiting = streams_.at(id);
-    waiting.awaits_volume = false;
+    if (!waiting.awaits_volume || waiting.attempt != attempt) return;
+    waiting.awaits_volume.reset();
     if (!answered) waiting.broken = answered.error();
     advance(id);
   });
@@ -225,38 +251,55 @@ std::shared_ptr<const Batch> BatchRouter::send(Stream& stream, size_t index, Bat
       within(volume, std::move(deduplication)));
 }
 
+std::set<VolumeId> BatchRouter::volumes_awaited_by(StreamId id) const {
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return {};
+  const Stream& stream = found->second;
+  if (stream.awaits_volume && !stream.open.empty())
+    return {*stream.awaits_volume, stream.open.front().sent_to};
+  std::set<VolumeId> volumes;
+  for (const OpenBatch& open : stream.open) {
+    if (open.state == OpenBatch::State::sent) volumes.insert(open.sent_to);
+  }
+  return volumes;
+}
+
+std::set<VolumeId> BatchRouter::volumes_locked_by(StreamId id) const {
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return {};
+  return volumes_locked_by(found->second, found->second.open.size());
+}
+
+std::set<VolumeId> BatchRouter::volumes_locked_by(const Stream& holder, size_t batches) {
+  std::set<VolumeId> volumes;
+  for (auto at = holder.locks.begin(); at != holder.locks.end();) {
+    const VolumeId volume = volume_of(std::get<Ino>(*at));
+    volumes.insert(volume);
+    at = holder.locks.lower_bound({in_volume(VolumeId{uint32_t(volume) + 1}, 0), 0, false});
+  }
+  for (size_t earlier = 0; earlier < batches; earlier++) {
+    for (const auto& [lock, is_taken] : holder.open[earlier].locks) {
+      if (is_taken) volumes.insert(volume_of(std::get<Ino>(lock)));
+    }
+  }
+  return volumes;
+}
+
 // A stream is fenced in the volume where it has lost a lock, so that is where a guard is looked up.
+// It is refused that lock's release too, so one whose releases have all passed has lost nothing.
 // A stream that holds a lock in one volume is a guard of its own batches in the others.
 void BatchRouter::add_guards(const Stream& stream, size_t index, Batch& batch,
                              Crossing& crossing) const {
   const VolumeId home = stream.open[index].sent_to;
-  const auto volumes_locked_by = [](const Stream& holder) {
-    std::set<VolumeId> volumes;
-    for (auto at = holder.locks.begin(); at != holder.locks.end();) {
-      const VolumeId volume = volume_of(std::get<Ino>(*at));
-      volumes.insert(volume);
-      at = holder.locks.lower_bound({in_volume(VolumeId{uint32_t(volume) + 1}, 0), 0, false});
-    }
-    return volumes;
-  };
-
-  std::set<VolumeId> own = volumes_locked_by(stream);
-  for (size_t earlier = 0; earlier < index; earlier++) {
-    for (const auto& [lock, is_taken] : stream.open[earlier].locks) {
-      if (is_taken) own.insert(volume_of(std::get<Ino>(lock)));
-    }
-  }
-  for (const VolumeId volume : own) {
+  for (const VolumeId volume : volumes_locked_by(stream, index)) {
     if (volume != home) crossing.guards.push_back({volume, batch.stream});
   }
 
   batch.guards.clear();
   for (const StreamId guard : stream.open[index].guards) {
     const auto holder = streams_.find(guard);
-    std::set<VolumeId> volumes =
-        holder == streams_.end() ? std::set{home} : volumes_locked_by(holder->second);
-    if (volumes.empty()) volumes = {holder->second.last_locked_in.value_or(home)};
-    for (const VolumeId volume : volumes)
+    for (const VolumeId volume :
+         holder == streams_.end() ? std::set{home} : volumes_locked_by(holder->second, 0))
       volume == home ? batch.guards.push_back(guard) : crossing.guards.push_back({volume, guard});
   }
 }

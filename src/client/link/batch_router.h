@@ -46,10 +46,17 @@ class BatchRouter {
   // As in Session. A batch that changes two volumes is answered with EXDEV, and ends its stream.
   std::shared_ptr<const Batch> submit(Batch batch, Session::OnJudgement done,
                                       Deduplication deduplication = {});
+  // The stream's next batch goes there, if it is empty.
+  void aim(StreamId id, VolumeId volume) { streams_[id].aimed_at = volume; }
+  // Answers as skipped the first batches, if they change nothing and the next follows from none.
+  void skip_forgotten(StreamId id);
   void end_stream(StreamId id);
   bool has_open_batches(StreamId id) const {
     return streams_.contains(id) && !streams_.at(id).open.empty();
   }
+  std::set<VolumeId> volumes_awaited_by(StreamId id) const;
+  // With those in which a batch that has no verdict yet may have taken a lock.
+  std::set<VolumeId> volumes_locked_by(StreamId id) const;
 
  private:
   // A file, an owner within the stream, and whether it is a flock.
@@ -72,6 +79,7 @@ class BatchRouter {
     std::optional<VolumeId> volume;  // that it changes, or else that its last step is about
     bool mutates = false;
     std::vector<std::pair<LockId, bool>> locks;  // taken, or given up altogether
+    std::vector<std::pair<StreamId, LockId>> taken_over;
 
     State state = State::unsent;
     VolumeId sent_to{};
@@ -84,17 +92,19 @@ class BatchRouter {
     uint32_t attempt = 0;
     std::vector<VolumeId> used;
     VolumeId last_volume{};
+    std::optional<VolumeId> aimed_at;
     std::set<LockId> locks;
-    std::optional<VolumeId> last_locked_in;
     std::optional<TimeFloor> floor;  // as the last batch that changed anything left it
     VolumeId floor_from{};
     std::optional<Error> broken;
-    bool awaits_volume = false;
+    std::optional<VolumeId> awaits_volume;
     bool is_advancing = false;
     bool ended = false;
   };
 
   static void survey(const Batch& batch, OpenBatch& open);
+  // Counts its first `batches` open ones as passed.
+  static std::set<VolumeId> volumes_locked_by(const Stream& holder, size_t batches);
   void advance(StreamId id);
   // These three return whether they did anything.
   bool settle_first(StreamId id, Stream& stream);

@@ -302,6 +302,7 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   }
   if (current_) close(*current_);
   current_ = &line;
+  last_sequencer_ = line.server;
   epoch_ = welcome.epoch;
   version_ = welcome.version;
   welcomes_++;
@@ -319,7 +320,7 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   last_contact_ = Clock::now();
   reading_ = {};
   reading_.note(welcome.clock);
-  session_.connected();
+  session_.connected(version_);
 }
 
 Session::Deadlines Link::deadlines() {

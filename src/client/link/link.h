@@ -178,6 +178,7 @@ class Link {
   std::list<Line> lines_;
   LastReading reading_;
   Line* current_ = nullptr;  // the sequencer's
+  const Server* last_sequencer_ = nullptr;
   uint64_t epoch_ = 0;
   FormatVersion version_ = 0;
   ClusterId cluster_{};

@@ -11,13 +11,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kBusyTick = 25ms;
-constexpr auto kIdlePing = 2s;         // at most
-constexpr auto kLateAfter = 100ms;     // beyond a round trip
-constexpr auto kTroubleAfter = 2s;     // beyond two
-constexpr auto kRedialAfter = 3s;      // of silence: TCP's own retries back off for much longer
-constexpr auto kAbandonAfter = 45s;    // of silence: opening a connection takes three round trips
-constexpr auto kFollowHintAfter = 3s;  // a configured address of that server would answer sooner
-constexpr auto kShortPatience = 5s;    // once an outage has outlasted the full one
+constexpr auto kIdlePing = 2s;       // at most
+constexpr auto kLateAfter = 100ms;   // beyond a round trip
+constexpr auto kTroubleAfter = 2s;   // beyond two
+constexpr auto kRedialAfter = 3s;    // of silence: TCP's own retries back off for much longer
+constexpr auto kAbandonAfter = 45s;  // of silence: opening a connection takes three round trips
+// Beyond three. A configured address of that server would have connected, or answered, sooner.
+constexpr auto kFollowHintAfter = 200ms, kFollowHintFromQueueAfter = 3000ms;
+constexpr auto kShortPatience = 5s;  // once an outage has outlasted the full one
 // Once TCP has connected, a handshake only waits for its turn, and a second would wait behind it.
 constexpr auto kRedialFromQueueAfter = 20s;
 // A failover is over sooner, and should not send a firm's clients to the servers of every group.
@@ -80,7 +81,13 @@ void Link::tick() {
 
 void Link::search(Clock::time_point now, Clock::duration lost_for) {
   const auto is_hinted = [&](const Server& server) { return server.address == hint_; };
-  if (!hint_.empty() && now - hinted_since_ > kFollowHintAfter + 3 * round_trip() &&
+  const bool may_be_reaching_it = std::ranges::any_of(lines_, [this](const Line& line) {
+    return !line.closed && line.server != last_sequencer_ &&
+           (line.is_queued() || (line.open && line.silent_since));
+  });
+  const auto follow_after =
+      may_be_reaching_it || epoch_ == 0 ? kFollowHintFromQueueAfter : kFollowHintAfter;
+  if (!hint_.empty() && now - hinted_since_ > follow_after + 3 * round_trip() &&
       servers_.size() < kMaxKnownServers && std::ranges::none_of(servers_, is_hinted)) {
     servers_.push_back({hint_});
   }

@@ -65,6 +65,7 @@ Link& Router::link(VolumeId volume) {
   if (const auto found = links_.find(volume); found != links_.end()) return found->second;
   Link::Options options = options_;
   options.volume = volume;
+  options.servers = known_servers();
   options.is_first = links_.empty();
   options.handles_for = std::bind_front(&Router::handles_for, this);
   if (const auto root = links_.find(VolumeId::root); root != links_.end())
@@ -74,6 +75,15 @@ Link& Router::link(VolumeId volume) {
   Link& made = links_.try_emplace(volume, io_, std::move(options)).first->second;
   if (stopped_) made.stop(*stopped_);
   return made;
+}
+
+// All the configured ones may have been replaced since this client started.
+std::vector<std::string> Router::known_servers() const {
+  std::vector<std::string> servers = options_.servers;
+  const auto first = links_.find(options_.volume);
+  const std::string found = first == links_.end() ? "" : first->second.sequencer();
+  if (!found.empty() && std::ranges::count(servers, found) == 0) servers.push_back(found);
+  return servers;
 }
 
 void Router::ask(Request::Question question, Lane lane, Session::OnReply on_reply) {
@@ -183,12 +193,11 @@ Status Router::note_unreachable(StreamId stream, std::optional<VolumeId> volume)
     if (options_.on_trouble) asio::post(io_, options_.on_trouble);
   };
   if (!volume) {
-    if (const auto over = impasses_.extract(stream); over && !over.mapped().trouble.empty())
-      announce();
+    if (impasses_.erase(stream) > 0) announce();
     return {};
   }
   const auto [at, is_new] = impasses_.try_emplace(stream, Impasse{Clock::now()});
-  if (is_new) return {};
+  if (is_new) return announce(), Status();
   Impasse& impasse = at->second;
   if (impasse.trouble.empty()) {
     impasse.trouble =
@@ -273,13 +282,39 @@ std::string Router::trouble() const {
   return is_busy && links_.size() > 1 ? "" : links_.at(options_.volume).trouble();
 }
 
-std::vector<VolumeId> Router::volumes_down_alone() const {
-  std::vector<VolumeId> down;
-  for (const auto& [volume, link] : links_) {
-    if (!link.trouble().empty()) down.push_back(volume);
+std::string Router::trouble_of(StreamId stream) const {
+  for (const VolumeId volume : batches_.volumes_awaited_by(stream)) {
+    if (std::string trouble = trouble_with(volume); !trouble.empty()) return trouble;
   }
-  if (down.size() == links_.size()) down.clear();
+  const auto impasse = impasses_.find(stream);
+  return impasse == impasses_.end() ? "" : impasse->second.trouble;
+}
+
+std::string Router::trouble_with(VolumeId volume) const {
+  const auto link = links_.find(volume);
+  return link == links_.end() ? "" : link->second.trouble();
+}
+
+std::set<VolumeId> Router::volumes_down() const {
+  std::set<VolumeId> down;
+  for (const auto& [volume, link] : links_) {
+    if (!link.trouble().empty()) down.insert(volume);
+  }
   return down;
+}
+
+std::set<VolumeId> Router::volumes_at_impasse(const std::function<bool(StreamId)>& counts) const {
+  std::set<VolumeId> volumes;
+  for (const auto& [stream, impasse] : impasses_) {
+    if (counts(stream) && !trouble_of(stream).empty())
+      volumes.merge(batches_.volumes_awaited_by(stream));
+  }
+  return volumes;
+}
+
+std::vector<VolumeId> Router::volumes_down_alone() const {
+  const std::set<VolumeId> down = are_all_down() ? std::set<VolumeId>() : volumes_down();
+  return {down.begin(), down.end()};
 }
 
 Error Router::failure() const {

@@ -34,6 +34,14 @@ class Router {
   }
   void end_stream(StreamId stream) { batches_.end_stream(stream); }
   bool has_open_batches(StreamId stream) const { return batches_.has_open_batches(stream); }
+  // These three are as in BatchRouter.
+  void aim(StreamId stream, VolumeId volume) {
+    if (links_.contains(volume)) batches_.aim(stream, volume);
+  }
+  void skip_forgotten(StreamId stream) { batches_.skip_forgotten(stream); }
+  std::set<VolumeId> volumes_locked_by(StreamId stream) const {
+    return batches_.volumes_locked_by(stream);
+  }
   void keep_open(const std::vector<Ino>& inos);
   void stop(const Error& why);
 
@@ -41,7 +49,14 @@ class Router {
 
   // Over all the links. A volume that is down is no trouble while nothing waits for it.
   std::string trouble() const;
-  // Those whose servers do not answer, provided that another's do.
+  // With a volume that one of the stream's batches waits for.
+  std::string trouble_of(StreamId stream) const;
+  std::string trouble_with(VolumeId volume) const;
+  std::set<VolumeId> volumes_down() const;
+  bool are_all_down() const { return volumes_down().size() == links_.size(); }
+  // Those in which a batch of such a stream waits for another volume.
+  std::set<VolumeId> volumes_at_impasse(const std::function<bool(StreamId)>& counts) const;
+  // Those that are down, provided that another is not.
   std::vector<VolumeId> volumes_down_alone() const;
   Error failure() const;  // why work last failed; its code is 0 if none has
   bool is_out_of_reach() const { return sum(&Link::is_out_of_reach) > 0; }  // any volume
@@ -80,6 +95,7 @@ class Router {
   BatchRouter::Volumes links_for_batches();
   // This client may reach two groups that cannot reach each other, so that no link has any trouble.
   Status note_unreachable(StreamId stream, std::optional<VolumeId> volume);
+  std::vector<std::string> known_servers() const;
 
   asio::io_context& io_;
   Link::Options options_;

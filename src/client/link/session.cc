@@ -255,7 +255,17 @@ void Session::ask(Request request, OnReply on_reply) {
   request.id = ++last_request_;
   OpenRequest& open = requests_[request.id];
   open = {std::move(request), std::move(on_reply)};
-  if (connected_) send_(to_server(open.request), Lane::urgent);
+  send_request(last_request_);
+}
+
+// A server closes the connection over a question that it does not know, and would get it again.
+void Session::send_request(uint64_t id) {
+  const auto open = requests_.find(id);
+  if (!connected_ || open == requests_.end()) return;
+  const Request& request = open->second.request;
+  if (std::holds_alternative<FenceStream>(request.question) && version_ < kFenceStreamVersion)
+    return receive(Reply{.id = id, .error = EPROTONOSUPPORT});
+  send_(to_server(request), Lane::urgent);
 }
 
 void Session::receive(Reply reply) {
@@ -265,12 +275,15 @@ void Session::receive(Reply reply) {
   requests_.extract(found).mapped().on_reply(std::move(reply));
 }
 
-void Session::connected() {
+void Session::connected(FormatVersion version) {
+  version_ = version;
   disconnected();
   connected_ = true;
   endings_sent_ = 0;
   for (Ending& ending : endings_) send_ending(ending);
-  for (const auto& [id, open] : requests_) send_(to_server(open.request), Lane::urgent);
+  std::vector<uint64_t> unanswered;
+  for (const auto& [id, open] : requests_) unanswered.push_back(id);
+  for (const uint64_t id : unanswered) send_request(id);
   for (const StreamId id : stream_ids()) advance(id);
 }
 

@@ -65,7 +65,8 @@ class Session {
   void ask(Request request, OnReply on_reply);
 
   // A server has sent a Welcome. Nothing more may be passed on from earlier connections.
-  void connected();
+  // A question that its version lacks fails with EPROTONOSUPPORT.
+  void connected(FormatVersion version = kNewestVersion);
   void disconnected();
   void receive(Judgement judgement);
   void receive(Reply reply);
@@ -149,6 +150,7 @@ class Session {
   bool present_handles(OpenBatch& open, const Judgement& judgement);
   void finish_first(Stream& stream, Result<Judgement> outcome);
   void send_ending(Ending& ending);
+  void send_request(uint64_t id);
 
   Send send_;
   SendBulk send_bulk_;
@@ -156,6 +158,7 @@ class Session {
   DoubtsAbout doubts_about_;
   Deadlines deadlines_;
   bool connected_ = false;
+  FormatVersion version_ = 0;
   std::map<StreamId, Stream> streams_;
   std::vector<StreamId> held_back_;  // by kBulkWindowBytes
   size_t open_batches_ = 0;

@@ -53,12 +53,12 @@ Status settle_batches(const Parting& parting, Rejoined& joined) {
   for (const auto& batch : parting.unanswered) {
     const std::optional<VolumeId> volume = volume_changed_by(*batch);
     if (!volume || !fenced.insert(*volume).second) continue;
-    if (joined.client.welcome.cannot_fence)
-      return Error{
-          EIO, "the client daemon has stopped, and the servers are too old to say what was saved"};
     const auto reply =
         ask<Reply>(joined, AskServers{FenceStream{root_of(*volume), parting.welcome.stream}});
     AHEAD_TRY(reply);
+    if (reply->error == EPROTONOSUPPORT)
+      return Error{
+          EIO, "the client daemon has stopped, and the servers are too old to say what was saved"};
     if (reply->error) return Error{EAGAIN};
     last_saved = std::max(last_saved, reply->applied);
   }

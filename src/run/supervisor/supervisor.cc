@@ -207,8 +207,9 @@ void Supervisor::keep_house(Time now) {
   if (options_.patience_nanoseconds && awaits_link_report_ && !trouble_since_)
     note_trouble(kSilentDaemon);
   const bool is_waiting =
-      trouble_since_ && (pipeline_.is_waiting_since(now) || questions_.open() > 0 ||
-                         is_in_call_on_mount() || hand_overs_.is_busy() || outside_.is_saving());
+      trouble_since_ &&
+      ((!is_spared_ && (pipeline_.is_waiting_since(now) || questions_.open() > 0)) ||
+       is_in_call_on_mount() || hand_overs_.is_busy() || outside_.is_saving());
   waiting_since_ = is_waiting ? waiting_since_ ?: now : 0;
   // Any verdict starts the wait afresh, so a job that gets answers is never stuck for long.
   const bool is_stuck = is_waiting && waiting_since_ != now;
@@ -262,12 +263,13 @@ void Supervisor::hear_daemon() {
   message ? hear(*message) : note_lost_daemon();
 }
 
-void Supervisor::note_trouble(const std::string& trouble) {
+void Supervisor::note_trouble(const std::string& trouble, const LinkReport& link) {
   note_outage(!trouble.empty());
   if (trouble.empty()) notice_.end();
   trouble_since_ = trouble.empty() ? 0 : trouble_since_ ?: read_clock();
   trouble_ = trouble;
-  pipeline_.hold_back(!trouble_.empty());
+  is_spared_ = link.is_spared;
+  pipeline_.hold_back(!trouble_.empty(), link.down_alone);
 }
 
 void Supervisor::note_lost_daemon() {
@@ -342,7 +344,7 @@ void Supervisor::hear(const ToJob& message) {
     job().round_trip = round_trip_ = link->round_trip;
     if (link->user != job().settings.user) job().settings.user.regroup(link->user);
     pipeline_.note_groups(link->groups_generation);
-    note_trouble(link->trouble);
+    note_trouble(link->trouble, *link);
     const auto is_plain = [this](uint32_t pid) { return questions_.has_launched(pid_t(pid)); };
     if (std::ranges::any_of(link->losers, is_plain)) plain_programs_loss_ = link->loss;
     if (link->space) {

@@ -53,7 +53,7 @@ class Supervisor {
 
   void hear_daemon();
   void hear(const ToJob& message);
-  void note_trouble(const std::string& trouble);
+  void note_trouble(const std::string& trouble, const LinkReport& link = {});
   void note_lost_daemon();
   void look_for_daemon();
   void resume();
@@ -95,6 +95,7 @@ class Supervisor {
   Time next_reminder_ = 0;
   bool asked_for_inos_ = true;
   std::string trouble_;
+  bool is_spared_ = false;           // see LinkReport
   Time trouble_since_ = 0;           // 0 while the servers answer
   Time waiting_since_ = 0;           // in that trouble
   bool awaits_link_report_ = false;  // and has heard nothing else since it asked

@@ -154,9 +154,11 @@ struct UndoShare {
 // Asks for a LinkReport, which the daemon also sends whenever `trouble` changes.
 struct AskLink {
   bool is_final = false;  // the job's command has ended
+  // The job holds a batch back for that volume, and its next one is an empty one to be sent there.
+  std::optional<VolumeId> probed;
 
   AHEAD_FIELDS()
-  AHEAD_ADDED_FIELDS(is_final)
+  AHEAD_ADDED_FIELDS(is_final, probed)
 };
 
 struct LinkReport {
@@ -175,9 +177,13 @@ struct LinkReport {
   std::vector<uint32_t> losers;
   // The job counts on a lock of the mount's, which would end with this daemon.
   bool is_under_lock = false;
+  // No batch or question of this job waits for the servers that `trouble` is with.
+  bool is_spared = false;
+  std::vector<VolumeId> down_alone;  // empty if all volumes are down
 
   AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble, space, clock_offset, user)
-  AHEAD_ADDED_FIELDS(is_final, loss, losers, groups_generation, is_under_lock)
+  AHEAD_ADDED_FIELDS(is_final, loss, losers, groups_generation, is_under_lock, is_spared,
+                     down_alone)
 };
 
 // The job cannot go on, as when no server has answered for too long.

@@ -161,7 +161,7 @@ void Pipeline::send_ready() {
     if (warnings_.holds_back(pending_[sent_].range)) return;
     if (awaits_effects(pending_[sent_].range) || is_found_wrong(pending_[sent_])) return;
     std::vector<JournalStep> steps = steps_in(pending_[sent_].range);
-    if (is_held_back_ && !steps.empty()) return probe_link();
+    if (is_held_back_ && holds_back(steps)) return;
     if (!may_overtake_temporaries(pending_[sent_], steps)) return;
     send(pending_[sent_], std::move(steps));
   }
@@ -207,11 +207,24 @@ void Pipeline::note_groups(uint64_t generation) {
   job().journal.ask_to_close_batch(Journal::Urgency::due);  // which has that batch sent
 }
 
+// It goes by the volume that would judge the batch. That may have copies of the folders above it,
+// so a guess about another does not show that the other is needed.
+bool Pipeline::holds_back(const std::vector<JournalStep>& steps) {
+  if (steps.empty()) return false;
+  const auto change = std::ranges::find_if(steps, &JournalStep::change);
+  const VolumeId volume = change == steps.end() ? volume_of(steps.back().guess->ino)
+                                                : volume_of(change->change->mutation);
+  if (!down_alone_.empty() && std::ranges::count(down_alone_, volume) == 0) return false;
+  probe_link(volume);
+  return true;
+}
+
 // An empty batch. Its verdict says at once that the link is back, and the daemon ends the job if
 // none comes within its patience.
-void Pipeline::probe_link() {
-  if (unanswered_id_ == 0 && probe_id_ == 0)
-    parts_.send(Batch{parts_.stream, probe_id_ = ++last_id_});
+void Pipeline::probe_link(VolumeId volume) {
+  if (unanswered_id_ != 0 || probe_id_ != 0) return;
+  parts_.send(AskLink{.probed = volume});
+  parts_.send(Batch{parts_.stream, probe_id_ = ++last_id_});
 }
 
 bool Pipeline::may_cancel() const {
@@ -231,7 +244,8 @@ void Pipeline::cancel(Blame blame) {
 bool Pipeline::is_waiting_since(Time then) const {
   if (pending_.empty()) return false;
   const Pending& oldest = pending_.front();
-  return oldest.state == Pending::State::sent ? oldest.flight.sent <= then : is_held_back_;
+  if (oldest.state == Pending::State::sent) return oldest.flight.sent <= then;
+  return is_held_back_ && (down_alone_.empty() || probe_id_ != 0);
 }
 
 const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<JournalStep>& all_steps) {
@@ -321,7 +335,9 @@ void Pipeline::add_date(const Pending& batch, const std::vector<JournalStep>& st
 
 void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   if (verdict.clock) Dates::observe(*verdict.clock);
-  is_held_back_ = false;
+  if (down_alone_.empty() ||
+      (verdict.id == probe_id_ && verdict.outcome != Verdict::Outcome::skipped))
+    is_held_back_ = false;
   if (verdict.id == probe_id_) probe_id_ = 0;
   if (verdict.room) {
     const JobLock lock;

@@ -65,8 +65,12 @@ class Pipeline {
   bool may_cancel() const;
   // Rolls back as if these steps had been wrong, with no verdict: see supervisor/interrupts.h.
   void cancel(Blame blame) REQUIRES_JOB_LOCK;
-  // While no server answers, nothing more is sent, so that it can still be cancelled.
-  void hold_back(bool link_is_silent) { is_held_back_ = link_is_silent; }
+  // Nothing more is sent that needs a volume which is down, so that it can still be cancelled. With
+  // no `down_alone`, all are.
+  void hold_back(bool is_any_down, std::vector<VolumeId> down_alone = {}) {
+    is_held_back_ = is_any_down;
+    down_alone_ = std::move(down_alone);
+  }
   // Whether a batch has gone unanswered, or has been held back, since then.
   bool is_waiting_since(Time then) const;
 
@@ -105,7 +109,8 @@ class Pipeline {
   void add_date(const Pending& batch, const std::vector<JournalStep>& steps, Batch& message);
   void ask_for_narrow_hold(Pending& batch);
   void judge_narrow_hold(Pending& batch, const Verdict& verdict);
-  void probe_link();
+  bool holds_back(const std::vector<JournalStep>& steps);
+  void probe_link(VolumeId volume);
   const BufferedGuess* choose_to_spoil(const std::vector<JournalStep>& all_steps);
   bool advance_oldest();
   bool attempt_effects(const Pending& batch);
@@ -133,6 +138,7 @@ class Pipeline {
   uint64_t unanswered_id_ = 0;  // the last one sent, until it is answered
   uint64_t probe_id_ = 0;       // likewise
   bool is_held_back_ = false;
+  std::vector<VolumeId> down_alone_;
   Position last_close_ = 0;  // ends the last confirmed batch that has a record_visible_close()
   bool has_failed_batch_ = false;
   bool is_attempting_ = false;  // the oldest batch's effects
