@@ -9,7 +9,10 @@ version, if the data folder is empty, or if the store is of a later release.
 
 **Cause.** Read. `serve` in `src/server/volumes/main.cc` calls `announce_ready` before `Host::run`, which makes all of those checks.
 
-**Fix.** None yet. Announce once the ports are bound, the data folder has opened and etcd's version has been checked, but before waiting for any peer.
+**Fix.** The server announces itself once its ports are bound, its store has opened and etcd's release has been checked. It waits for no peer. One that is still
+replaying or copying after 45 s does so all the same, or systemd would kill it.
+
+**Cost.** `systemctl start` takes as long as opening the store.
 
 **Test.** `test_a_server_says_that_it_is_ready_only_if_it_can_listen` in `tests/system/test_services.py`.
 

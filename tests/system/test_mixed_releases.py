@@ -46,7 +46,6 @@ def earlier(words, status=0):
     return local(f"{EARLIER}/ahead {words}", status=status)
 
 
-@pytest.mark.known_bug("upgrade1", controls=["control"])
 @needs_earlier
 @pytest.mark.parametrize("fault", ["daemon restarted", "job killed in an outage", "control"])
 def test_a_new_client_keeps_a_volume_whose_group_is_still_old(fault):
@@ -172,7 +171,6 @@ def test_a_job_that_copies_access_lists_to_old_servers_ends(servers):
         ann.plain("diff -r by-the-mount by-a-job")
 
 
-@pytest.mark.known_bug("upgrade5", controls=["control"])
 @needs_earlier
 @pytest.mark.parametrize("target", ["old", "control"])
 def test_a_move_that_waits_for_an_old_group_does_not_copy_without_end(target):
@@ -200,7 +198,6 @@ def test_a_move_that_waits_for_an_old_group_does_not_copy_without_end(target):
         assert written() - before < 3 * 40
 
 
-@pytest.mark.known_bug("upgrade6", controls=["control"])
 @needs_earlier
 @pytest.mark.parametrize("daemon", ["old", "control"])
 def test_the_doctor_finds_a_daemon_that_has_not_been_restarted(lab, daemon):

@@ -1,4 +1,6 @@
 """A group that is down stops only those who need its volumes."""
+import os
+import signal
 import subprocess
 import time
 
@@ -17,7 +19,6 @@ for i in range(60):
     for j in range(100): open(f"rtl/block{{i}}/{{j}}.v", "w").write(f"{{i}} {{j}}")'"""
 
 
-@pytest.mark.known_bug("core1", controls=["control"])
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("has_office_cache", [True, False], ids=["office_cache", "control"])
 def test_a_client_with_an_office_cache_lists_a_volume_while_its_neighbours_group_is_down(lab, has_office_cache):
@@ -40,7 +41,6 @@ def test_a_client_with_an_office_cache_lists_a_volume_while_its_neighbours_group
     assert has_ended, "it ended only when the other group was back"
 
 
-@pytest.mark.known_bug("core2", controls=["control"])
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("is_a_copy", [True, False], ids=["copy", "control"])
 def test_a_file_is_read_while_the_group_that_holds_its_original_is_down(lab, is_a_copy):
@@ -68,7 +68,6 @@ def test_a_file_is_read_while_the_group_that_holds_its_original_is_down(lab, is_
     assert has_ended, "it ended only when the other group was back"
 
 
-@pytest.mark.known_bug("core3", controls=["control"])
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize(
     "earlier, later",
@@ -102,7 +101,6 @@ def test_a_job_that_has_released_its_lock_does_not_need_that_locks_group(lab, ea
     assert has_ended, "it ended only when the other group was back"
 
 
-@pytest.mark.known_bug("core4", controls=["control"])
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("server_lives", [True, False], ids=["hung_disk", "control"])
 def test_a_group_whose_disk_hangs_delays_writers_in_other_groups_for_a_second_at_most(lab, server_lives):
@@ -132,7 +130,6 @@ def test_a_group_whose_disk_hangs_delays_writers_in_other_groups_for_a_second_at
     assert has_ended, "it ended only when the other group's disk was back"
 
 
-@pytest.mark.known_bug("core5", controls=["control"])
 @pytest.mark.lab(servers=2, groups=2, leases=True, settings=['lock_lease = "5s"'])
 @pytest.mark.parametrize("last_step", ["echo text >tools/file", "true"], ids=["waiting_for_the_other_group", "control"])
 def test_a_killed_jobs_lock_passes_on_while_another_group_is_down(lab, last_step):
@@ -158,7 +155,6 @@ def test_a_killed_jobs_lock_passes_on_while_another_group_is_down(lab, last_step
     assert has_ended, "the dead job's lock passed on only when the other group was back"
 
 
-@pytest.mark.known_bug("core6", controls=["control"])
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("neighbours_folder", ["tools/bin", "home"], ids=["neighbour_in_that_group", "control"])
 def test_dot_dot_follows_a_colleagues_move_while_another_group_is_down(lab, neighbours_folder):
@@ -186,7 +182,6 @@ def test_dot_dot_follows_a_colleagues_move_while_another_group_is_down(lab, neig
     assert (shell.output, shell.errors) == (f"{ann.mount}/home/new/work\nmarker\nwork\n", "")
 
 
-@pytest.mark.known_bug("core8", controls=["control"])
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("earlier", ["chmod 775 tools", "true"], ids=["after_a_failed_chmod", "control"])
 def test_a_folder_above_healthy_volumes_can_be_closed_while_another_group_is_down(lab, earlier):
@@ -228,7 +223,6 @@ def test_a_flock_is_free_once_its_holder_has_ended_while_another_group_is_down(l
     assert status == 0, "the lock was called taken after its holder had ended"
 
 
-@pytest.mark.known_bug("core13", controls=["control"])
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("last_read", ["tools", "home"], ids=["last_used_that_group", "control"])
 def test_a_job_writes_a_healthy_volume_while_a_neighbour_waits_for_another_group(lab, last_read):
@@ -253,7 +247,6 @@ def test_a_job_writes_a_healthy_volume_while_a_neighbour_waits_for_another_group
     assert has_ended, "it ended only when the other group was back"
 
 
-@pytest.mark.known_bug("core13", controls=["control"])
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("has_outage_been_noticed", [True, False], ids=["after_two_seconds", "control"])
 def test_a_job_starts_and_saves_in_a_healthy_volume_while_group_1_is_down(lab, has_outage_been_noticed):
@@ -275,7 +268,52 @@ def test_a_job_starts_and_saves_in_a_healthy_volume_while_group_1_is_down(lab, h
     assert has_ended, "it ended only when group 1 was back"
 
 
-@pytest.mark.known_bug("mnt9", controls=["control"])
+@TWO_SINGLE_SERVERS
+def test_a_lock_around_a_killed_job_passes_on_while_another_group_is_down(lab):
+    """P75, P42. The mount releases it only after the batches of the job, which have expired."""
+    lab.volume("create", "tools", group=2)
+    ann = lab.client("ann", "20ms")
+    ann.plain("touch lock; echo ready >tools/file")
+    script = f"flock lock {BIN}/ahead run -- sh -c 'cat tools/file; read line; echo text >tools/file; sleep 1000'"
+    job = ann.start_plain(script, stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    lab.server(2, "kill")
+    job.tell()
+    eventually(lambda: is_in_trouble(ann))
+    job.kill()
+    lab.client("bob").plain("flock lock true", timeout=100)
+
+
+@pytest.mark.lab(servers=2, groups=2, leases=False)
+@pytest.mark.parametrize("is_outage_known", [False, True], ids=["sent", "held back"])
+def test_a_job_goes_on_once_its_reader_of_a_group_that_is_down_has_been_ended(lab, is_outage_known):
+    """P75. So it is in `ahead shell` after Ctrl-C. The reader's guesses have been cancelled, and their verdict never comes."""
+    lab.volume("create", "tools", group=2)
+    ann = lab.client("ann", "20ms")
+    ann.plain("echo ready >tools/file")
+    reader = "sh -c 'echo $$; read line; exec sleep 1000 <tools/file'"
+    job = ann.start(f"cat tools/file; {reader} || echo saved >note", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    pid = int(job.read_line())
+    lab.server(2, "kill")
+    if is_outage_known:
+        ann.start_plain("touch tools/other")
+        eventually(lambda: is_in_trouble(ann))
+    job.tell()
+    eventually(lambda: "waiting" in job.errors)
+    os.kill(pid, signal.SIGTERM)
+    job.finish(timeout=100)
+    assert ann.plain("cat note").output == "saved\n"
+
+
+@pytest.mark.lab(group_down=True, leases=False)
+def test_a_job_on_a_slow_link_hears_nothing_of_a_group_that_it_does_not_use(lab):
+    """P75."""
+    ann = lab.client("ann")
+    ann.link("--rtt", "1500ms")
+    assert "volume 1" not in ann.run("echo one >f; echo two", status=None).errors
+
+
 @pytest.mark.lab(leases=True, servers=2, groups=2)
 @pytest.mark.parametrize("pages", [pytest.param(1000, id="1000 pages"), pytest.param(100, id="control")])
 def test_stores_to_a_group_that_is_down_stop_no_other_volume(lab, pages):

@@ -52,9 +52,10 @@ Status LocalMember::check_etcd(const std::stop_token& stop) {
   return {};
 }
 
-Status LocalMember::run(std::stop_token stop) {
+Status LocalMember::run(std::stop_token stop, const std::function<void()>& on_checked) {
   if (context_.config.runs_member()) AHEAD_TRY(check_etcd(stop));
   AHEAD_TRY(etcd::Process::check_upgrade(places_.member, release_));
+  on_checked();
   AHEAD_TRY(admit(stop));
   if (context_.config.runs_member()) {
     Status kept = keep_member(stop);

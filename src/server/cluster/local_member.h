@@ -27,7 +27,7 @@ class LocalMember {
         doubt_(std::move(doubt)) {}
 
   // Returns when asked to stop, or when the server cannot go on.
-  Status run(std::stop_token stop);
+  Status run(std::stop_token stop, const std::function<void()>& on_checked);
 
  private:
   // Decides whether this disk is to be trusted: by its own signs, or else by what the peers know.

@@ -94,7 +94,7 @@ struct Node::Parts {
   std::atomic<unsigned> guests = 0;
   std::shared_mutex volumes_mutex;
   std::vector<const Context*> volumes;  // of its guests
-  std::atomic<bool> has_caught_up = false;
+  std::atomic<bool> has_caught_up = false, has_checked_etcd = false;
   std::vector<std::jthread> threads;
 
   void set_log(ClusterLog* open, const Store* fed) {
@@ -158,7 +158,9 @@ struct Node::Parts {
   Status keep_local_member(std::stop_token stop) {
     const LocalMember::Places places{options.data, folder + "/etcd", options.credentials,
                                      folder + "/revoked"};
-    return LocalMember(context, incarnation, places, doubt).run(stop);
+    return LocalMember(context, incarnation, places, doubt).run(stop, [this] {
+      has_checked_etcd = true;
+    });
   }
 
   Position sum_of_heads() {
@@ -367,6 +369,8 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
 }
 
 bool Node::has_caught_up() const { return parts_->has_caught_up; }
+
+bool Node::has_checked_etcd() const { return parts_->has_checked_etcd; }
 
 Report Node::report() const { return parts_->peers.view().self; }
 

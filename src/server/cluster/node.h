@@ -54,6 +54,7 @@ class Node {
   // Whether its store has, since it was opened, got as far as the log then reached.
   bool has_caught_up() const;
   bool votes() const;
+  bool has_checked_etcd() const;  // and found a release that it can use
   Report report() const;
   // False if its disk was from before the group was founded again. Nothing until that is known.
   std::optional<bool> started_in_this_founding() const;

@@ -230,6 +230,14 @@ Reply obey(StateCache& state, const UnpinFolder& order) {
   return {};
 }
 
+Reply obey(StateCache& state, const MarkNameless& order) {
+  if (state.find(share_key())->cluster_version() < kNamelessVersion)
+    return {.error = EPROTONOSUPPORT};
+  state.change(share_key())->is_nameless = order.is_nameless;
+  state.keep();
+  return {};
+}
+
 Reply obey(StateCache& state, const AdmitUsers&) {
   if (!state.find(share_key())->awaits_revocations) return {};
   state.change(share_key())->awaits_revocations = false;

@@ -73,10 +73,13 @@ struct ShareRow {
   // before version 8, which left no trace of that.
   uint64_t last_untraced_lease = 0;
   uint64_t namings = 0;  // the number of the last NameGhost
+  // From version 12. The volume has been deleted, but has files, as on a disk from before that.
+  // What users wrote there nobody could find again, so they may change nothing.
+  bool is_nameless = false;
 
   AHEAD_FIELDS(cluster, leases)
   AHEAD_ADDED_FIELDS(raised_to, secret, key_generation, volume, readers, may_be_leased,
-                     awaits_revocations, has_whole_past, last_untraced_lease, namings)
+                     awaits_revocations, has_whole_past, last_untraced_lease, namings, is_nameless)
 };
 
 // The latest terms of office, oldest first: see wire/protocol/lineage.h.

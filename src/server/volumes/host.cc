@@ -59,7 +59,7 @@ Result<std::string> serve(Resident& volume, const cluster::ManageVolume& manage)
   return encode(cluster::Nothing{});
 }
 Result<std::string> serve(Resident& volume, const cluster::AskGhost& ask) {
-  return encoded(sequencers_view_of(volume, ask.folder));
+  return encoded(sequencers_view_of(volume, ask));
 }
 Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {
   return encoded(
@@ -98,6 +98,17 @@ Result<std::string> serve(Resident& volume, const cluster::ReturnSnapshot& done)
 }
 Result<std::string> serve(Resident&, const auto&) {
   return Error{EINVAL, "that is for the peer port"};
+}
+
+// A borrower that cannot open its copy takes another, without end.
+Status check_is_readable_at(FormatVersion version, const Resident& volume) {
+  return volume.with_server([&](Server&, Store& store) -> Status {
+    const FormatVersion own =
+        store.latest().get(share_key()).value_or(ShareRow{}).cluster_version();
+    if (own <= version) return {};
+    return Error{EPROTONOSUPPORT,
+                 concat("the volume is at format version ", own, ": upgrade this server")};
+  });
 }
 
 }  // namespace
@@ -206,10 +217,20 @@ Status Host::take_over_from_single_server() {
   return cluster::absorb_local_log(data, founders);
 }
 
+// None of this waits for the other servers, which an administrator may have yet to start.
+bool Host::has_started() const {
+  return (!premises_.node || premises_.node->has_checked_etcd()) &&
+         base_->with_server([](Server&, Store&) { return Status(); });
+}
+
 Status Host::keep_residents(std::stop_token stop) {
+  // systemd would kill a server that replays a long log, or copies a store, before it is ready.
+  const auto ready_by = Clock::now() + 45s;
+  bool is_ready = false;
   std::shared_ptr<const VolumeTable> saved = table_at_start_;
   bool serves_root = false, has_finished_founding = false;
   for (auto next_tidying = Clock::now(); !stop.stop_requested();) {
+    if (!is_ready && (is_ready = has_started() || Clock::now() > ready_by)) announce_ready();
     // These come first, so that the table below is as new.
     const bool may_serve_root = inquiry_.may_serve_root(), may_serve = inquiry_.may_open_volumes();
     const bool is_proven = !inquiry_.is_in_doubt();
@@ -413,7 +434,10 @@ void Host::keep_ghosts_true(std::stop_token stop) {
   WallKeeper keeper(premises_);
   while (rest(stop, 1s)) {
     keeper.compare_ghosts(*base_, stop);
-    for (const auto& [name, resident] : residents()) keeper.compare_ghosts(*resident, stop);
+    for (const auto& [name, resident] : residents()) {
+      keeper.compare_ghosts(*resident, stop);
+      if (!stop.stop_requested()) keeper.knows_if_nameless(*table(), *resident);
+    }
   }
 }
 
@@ -554,7 +578,8 @@ bool Host::is_served(VolumeId volume) const {
   });
 }
 
-Result<std::string> Host::control(const std::string& name, const cluster::PeerRequest& request) {
+Result<std::string> Host::control(const std::string& name, const cluster::PeerCall& call) {
+  const cluster::PeerRequest& request = call.request;
   if (const auto* exchange = std::get_if<cluster::ExchangeTables>(&request)) {
     if (exchange->offered && table()->version == 0) inquiry_.note_offered_table();
     if (exchange->offered) adopt(*exchange->offered);
@@ -566,7 +591,7 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerRe
     return encode(premises_.node->report());
   const auto* const ask = std::get_if<cluster::AskGhost>(&request);
   if (const auto root = find_resident(VolumeId::root); ask && root && name == name_of({}, 0))
-    return encoded(sequencers_view_of(*root, ask->folder));
+    return encoded(sequencers_view_of(*root, *ask));
   const Residents present = residents();
   const auto found = present.find(name);
   if (found == present.end()) return Error{EAGAIN, "it does not hold " + name};
@@ -574,6 +599,8 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerRe
   if (std::holds_alternative<cluster::FreezeVolume>(request) &&
       inquiry_.doubts_ghosts_of(found->second->volume()))
     return Error{EAGAIN, "it is closed to users"};
+  if (std::holds_alternative<cluster::LendSnapshot>(request))
+    AHEAD_TRY(check_is_readable_at(call.version, *found->second));
   return std::visit([&](const auto& asked) { return serve(*found->second, asked); }, request);
 }
 

@@ -46,6 +46,7 @@ class Host final : private Directory {
   bool awaits_revocations() const;
 
   Status open();
+  bool has_started() const;
   Status take_over_from_single_server();
   Status keep_residents(std::stop_token stop);
   void read_true_table();
@@ -61,7 +62,7 @@ class Host final : private Directory {
   void fail(Error why);
 
   bool is_served(VolumeId volume) const;
-  Result<std::string> control(const std::string& name, const cluster::PeerRequest& request);
+  Result<std::string> control(const std::string& name, const cluster::PeerCall& call);
 
   Premises premises_;
   const std::string folder_ = premises_.config.data + "/volumes";

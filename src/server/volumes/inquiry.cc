@@ -112,8 +112,12 @@ std::string Inquiry::prove_ghosts(const VolumeTable& table, WallKeeper& keeper) 
   };
   for (const VolumeEntry& volume : table.volumes) {
     if (!doubts_ghosts_of(volume.id)) continue;
+    const auto knows_of_deletion = [&] {
+      const auto resident = find_resident_(volume.id);
+      return !volume.is_deleted() || (resident && keeper.knows_if_nameless(table, *resident));
+    };
     if (volume.group == premises_.config.group &&
-        !keeper.erase_outdated_names(table, volume, find_resident_)) {
+        (!keeper.erase_outdated_names(table, volume, find_resident_) || !knows_of_deletion())) {
       awaited = concat("it keeps users out of /", volume.path, " until it agrees with the table");
       continue;
     }

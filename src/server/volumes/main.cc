@@ -52,8 +52,6 @@ Status serve(const std::string& path) {
   if (!(*tls)->self().is_server()) {
     return Error{EINVAL, config.credentials + " holds a user's credentials, not a server's"};
   }
-  // The rest may wait for the other servers, which an administrator has yet to start.
-  announce_ready();
   if (peers) cluster::Node::prepare();
   return volumes::Host(config, peers, *tls).run(stop_at_signal());
 }

@@ -62,7 +62,7 @@ void Reception::on_call(const std::shared_ptr<Connection>& connection, std::stri
   asio::post(workers_, [this, connection, name = std::move(name), message = std::move(message)] {
     const auto call = decode<cluster::PeerCall>(message);
     if (!call) return connection->close();
-    Result<std::string> answer = services_.control(name, call->request);
+    Result<std::string> answer = services_.control(name, *call);
     const cluster::PeerReply reply{call->id, answer ? 0 : answer.error().code ?: EIO,
                                    answer ? std::move(*answer) : answer.error().message};
     connection->send(encode(reply), reply.body.size() > kKiB ? Lane::bulk : Lane::urgent);

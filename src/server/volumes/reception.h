@@ -17,8 +17,7 @@ class Reception {
  public:
   struct Services {
     // On a pool of threads. `name` is what followed the control address, if anything did.
-    std::function<Result<std::string>(const std::string& name, const cluster::PeerRequest&)>
-        control;
+    std::function<Result<std::string>(const std::string& name, const cluster::PeerCall&)> control;
     std::function<bool(VolumeId)> is_served;
   };
 

@@ -15,7 +15,18 @@ using Stage = WallChange::Stage;
 // For the volumes below to answer, and then for the client to send its mutation again, which on the
 // slowest of links takes two round trips.
 constexpr auto kLoosenWithin = 5s, kMakeWithin = 25s;
-constexpr auto kAnswerWithin = 1100ms;
+// By then its author has given up asking whether it holds everywhere.
+constexpr auto kSettleWithin = 20s;
+
+bool names_child(const State& state, Ino folder, Ino child) {
+  bool is_found = false;
+  state.scan(name_key(folder, ""), {}, [&](std::string_view key, std::string_view) {
+    const auto name = state.get(name_key(folder, rest_of(key)));
+    is_found = name && name->ino == child;
+    return !is_found;
+  });
+  return is_found;
+}
 
 auto what_a_ghost_shows(const Ancestor& ancestor) {
   const Inode& folder = ancestor.inode;
@@ -47,11 +58,17 @@ std::vector<NameGhost> erasures_for(const State& state, const VolumeTable& table
 
 }  // namespace
 
-Result<UpdateGhost> sequencers_view_of(const Resident& volume, Ino folder) {
+Result<UpdateGhost> sequencers_view_of(const Resident& volume, const cluster::AskGhost& ask) {
+  const Ino folder = ask.folder;
   return volume.with_server([&](Server& server, Store& store) -> Result<UpdateGhost> {
     const auto state = store.snapshot();
     if (server.office() == Epoch::none || !state->get(inode_key(root_of(volume.volume()))))
       return Error{EAGAIN, "it does not serve that volume"};
+    if (ask.child != Ino::none) {
+      const bool is_named = names_child(*state, folder, ask.child);
+      if (!state->sound()) return Error{EIO};
+      return UpdateGhost{.lacks_child = !is_named};
+    }
     const std::optional<InodeRow> ghost = state->get(inode_key(folder));
     if (!ghost) return UpdateGhost{};
     if (const auto change = state->get(wall_change_key());
@@ -89,7 +106,11 @@ bool WallKeeper::turn(const Resident& volume) {
   UpdateGhost update{change.number, ancestor_of(*folder)};
   Stage next = change.stage;
   if (change.stage == Stage::settling) {
-    if (tell_volumes_below(*folder, update)) next = Stage::over;
+    // Other folders wait for this row. compare_ghosts() tells a volume that is down when it is
+    // back.
+    const bool is_awaited =
+        wall_of(*folder) == change.wall && Clock::now() < seen.since + kSettleWithin;
+    if (tell_volumes_below(*folder, update) || !is_awaited) next = Stage::over;
   } else if (Clock::now() >
              seen.since + (change.stage == Stage::proposed ? kLoosenWithin : kMakeWithin)) {
     next = Stage::settling;
@@ -171,7 +192,7 @@ bool WallKeeper::is_ghost_true(const VolumeEntry& below, Ino folder,
     return what_a_ghost_shows(truth.folder) == what_a_ghost_shows(ancestor_of(*ghost));
   };
   if (const auto above = find_resident(volume_of(folder))) {
-    if (const auto truth = sequencers_view_of(*above, folder)) return is_same(*truth);
+    if (const auto truth = sequencers_view_of(*above, {folder})) return is_same(*truth);
   }
   const auto table = premises_.directory.table();
   const VolumeEntry* const above = table->find(volume_of(folder));
@@ -220,14 +241,20 @@ bool WallKeeper::tell_volumes_below(const InodeRow& folder, const UpdateGhost& u
   const auto table = premises_.directory.table();
   if (!table->find(folder.newest_below)) return false;  // this copy of the table is too old
   bool have_all = true;
+  std::set<GroupId> silent;
   for (const VolumeEntry& below : table->volumes) {
     // One that was never finished may be on a group that has been removed.
-    if (std::ranges::count(below.above, folder.inode.ino) == 0 || !table->find_group(below.group))
+    if (std::ranges::count(below.above, folder.inode.ino) == 0 || !table->find_group(below.group) ||
+        silent.contains(below.group))
       continue;
     const auto servers =
         control_addresses(table->servers_of(below.id), name_of(below.id, below.generation));
-    have_all &= caller().ask_until(servers, cluster::ManageVolume{{update}}, kAnswerWithin,
-                                   [](cluster::Nothing) { return true; });
+    const auto asked = Clock::now();
+    if (caller().ask_until(servers, cluster::ManageVolume{{update}}, kAnswerWithin,
+                           [](cluster::Nothing) { return true; }))
+      continue;
+    have_all = false;
+    if (Clock::now() - asked >= kAnswerWithin) silent.insert(below.group);
   }
   return have_all;
 }

@@ -11,7 +11,7 @@ namespace ahead::server::volumes {
 
 // What the volume's sequencer has of that folder, be it a ghost or the folder itself. The latter
 // comes with the change that loosens its ghosts, while one is under way.
-Result<UpdateGhost> sequencers_view_of(const Resident& volume, Ino folder);
+Result<UpdateGhost> sequencers_view_of(const Resident& volume, const cluster::AskGhost& ask);
 
 class WallKeeper {
  public:
@@ -36,9 +36,16 @@ class WallKeeper {
   bool erase_outdated_names(const VolumeTable& table, const VolumeEntry& below,
                             const FindResident& find_resident);
 
+  // From below: has ShareRow::is_nameless set or cleared. Returns whether this server's is right.
+  bool knows_if_nameless(const VolumeTable& table, const Resident& volume);
+
   void catch_up_with_revocations(const Resident& volume);
 
  private:
+  static constexpr std::chrono::milliseconds kAnswerWithin{1100};
+
+  // Empty if a volume above it does not answer.
+  std::optional<bool> has_name(const VolumeTable& table, const VolumeEntry& volume);
   cluster::Caller& caller();
   // Returns whether the volume below has answered, or did not have to.
   bool compare_ghost(const Resident& volume, Ino folder, const std::vector<std::string>& below);

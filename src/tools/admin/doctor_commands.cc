@@ -1,5 +1,6 @@
 // `ahead doctor`: everything that a client needs, in the order in which it needs it.
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -187,10 +188,24 @@ void check_leases(Findings& findings, const client::ClientConfig& config) {
       "true`.");
 }
 
+Status greet(DaemonSocket& daemon) {
+  constexpr int kMilliseconds = 20'000;
+  AHEAD_TRY(daemon.send(JobHello{.command = "ahead doctor"}));
+  if (pollfd answer{daemon.fd(), POLLIN}; ::poll(&answer, 1, kMilliseconds) == 0)
+    return Error{ETIMEDOUT, "it does not answer"};
+  AHEAD_TRY(daemon.receive());
+  return {};
+}
+
 void check_daemon(Findings& findings, const client::ClientConfig& config) {
-  if (!DaemonSocket::connect(config.folder)) {
+  Result<DaemonSocket> daemon = DaemonSocket::connect(config.folder);
+  if (!daemon) {
     return findings.doubt("client", "its daemon is not running",
                           "Run `systemctl --user enable --now ahead-client`, or `ahead client`.");
+  }
+  if (const Status greeted = greet(*daemon); !greeted) {
+    return findings.fault("client", "its daemon starts no job: " + greeted.error().message,
+                          "Run `systemctl --user restart ahead-client`.");
   }
   findings.fine("client", "its daemon is running, for " + config.mount);
 

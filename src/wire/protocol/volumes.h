@@ -20,6 +20,7 @@ inline constexpr FormatVersion kServerNumbersVersion = 8;
 inline constexpr FormatVersion kGhostChecksVersion = 8;
 inline constexpr FormatVersion kGroupIdentityVersion = 9;
 inline constexpr FormatVersion kVolumeNamesVersion = 10;  // they can be renamed and deleted
+inline constexpr FormatVersion kNamelessVersion = 12;
 
 // Counts from 1, and is never used twice. The first group holds the root volume.
 using GroupId = uint32_t;
@@ -266,8 +267,10 @@ struct UpdateGhost {
   uint64_t number = 0;
   Ancestor folder;
   std::optional<Wall> loosened;
+  bool lacks_child = false;  // in answer to an AskGhost: no name in the folder leads to its `child`
 
   AHEAD_FIELDS(number, folder, loosened)
+  AHEAD_ADDED_FIELDS(lacks_child)
 };
 
 // From version 8. Begins a WallChange at step 4, for a folder whose ghosts have gone astray. Does
@@ -305,10 +308,17 @@ struct UnpinFolder {
   AHEAD_FIELDS(folder, last)
 };
 
+// From version 12. Sets ShareRow::is_nameless.
+struct MarkNameless {
+  bool is_nameless = false;
+
+  AHEAD_FIELDS(is_nameless)
+};
+
 // Only with a server's credentials, or else EACCES. Each is safe to repeat.
 struct ManageVolumes {
   std::variant<ReadVolumeTable, WriteVolumeTable, PinFolders, AnchorVolume, AdvanceWallChange,
-               UpdateGhost, SettleAgain, AdmitUsers, NameGhost, UnpinFolder>
+               UpdateGhost, SettleAgain, AdmitUsers, NameGhost, UnpinFolder, MarkNameless>
       order;
 
   AHEAD_FIELDS(order)

@@ -260,8 +260,10 @@ struct GetEntries {
 struct AskGhost {
   using Answer = UpdateGhost;  // the last that it has taken
   Ino folder{};
+  Ino child{};  // if this is set, only UpdateGhost::lacks_child is wanted
 
   AHEAD_FIELDS(folder)
+  AHEAD_ADDED_FIELDS(child)
 };
 
 using PeerRequest = std::variant<AskReport, PutBlob, GetBlob, GetChunk, LendSnapshot, ReadSnapshot,

@@ -49,15 +49,21 @@ void Neighbours::forget(uint64_t& question) {
 }
 
 void Neighbours::forget_after(uint64_t& question, Position position) {
-  if (question == 0 || position <= saved_) return forget(question);
+  if (question == 0 || position <= saved_ || has_log_stalled()) return forget(question);
+  if (log_awaited_since_ == 0) log_awaited_since_ = now_;
   questions_.at(question).on_answer = nullptr;
   until_saved_.emplace(position, std::exchange(question, 0));
 }
 
 void Neighbours::saved(Position position) {
-  saved_ = position;
+  if (std::exchange(saved_, position) == position) return;
   while (!until_saved_.empty() && until_saved_.begin()->first <= position)
     forget(until_saved_.extract(until_saved_.begin()).mapped());
+  log_awaited_since_ = until_saved_.empty() ? 0 : now_;
+}
+
+bool Neighbours::has_log_stalled() const {
+  return log_awaited_since_ != 0 && now_ - log_awaited_since_ > kReadLockLapseNanoseconds * 3 / 4;
 }
 
 bool Neighbours::is_responsive(VolumeId volume) const {
@@ -137,6 +143,8 @@ void Neighbours::make_void(VolumeId volume, bool only_locks) {
 }
 
 void Neighbours::tick() {
+  while (!until_saved_.empty() && has_log_stalled())
+    forget(until_saved_.extract(until_saved_.begin()).mapped());
   for (auto& [volume, neighbour] : neighbours_) {
     if (neighbour.questions == 0) continue;
     writing_to(volume).unsent.questions.push_back({0, Probe{}});

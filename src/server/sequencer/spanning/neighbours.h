@@ -30,7 +30,8 @@ class Neighbours {
   uint64_t ask(VolumeId volume, VolumeQuestion::Body body, OnAnswer on_answer);
   // Sets `question` to 0, and releases its read locks if it has any.
   void forget(uint64_t& question);
-  // The same once the log has saved that entry. Nothing more is heard of the question.
+  // The same once the log has saved that entry. Nothing more is heard of the question. If the log
+  // stalls, the locks go sooner, as they would if this server had died.
   void forget_after(uint64_t& question, Position position);
   void saved(Position position);
 
@@ -45,6 +46,10 @@ class Neighbours {
   std::optional<Time> to_own_clock(Date date) const;
   Date to_clock_of(VolumeId volume, Time own) const;
   Time last_heard(VolumeId volume) const;
+  // Whether it has had all that was sent to it on this connection up to then.
+  bool has_received(VolumeId volume, Time then) const {
+    return neighbours_.at(volume).acknowledged > then;
+  }
 
   void hear(VolumeId volume, ToVolume answer);
   void reset(VolumeId volume);
@@ -73,6 +78,7 @@ class Neighbours {
   };
 
   Neighbour& writing_to(VolumeId volume);
+  bool has_log_stalled() const;
   void make_void(VolumeId volume, bool only_locks);
 
   const VolumeId own_;
@@ -80,6 +86,7 @@ class Neighbours {
   Time now_ = 0;
   uint64_t last_question_ = 0;
   Position saved_ = 0;
+  Time log_awaited_since_ = 0;  // 0 if no question has waited for it since it last saved anything
   bool has_unsent_ = false;
   std::map<VolumeId, Neighbour> neighbours_;
   std::map<uint64_t, Question> questions_;

@@ -52,6 +52,7 @@ void ReadLocks::lose(const std::shared_ptr<Asker>& asker) {
 }
 
 void ReadLocks::recall(const std::shared_ptr<Asker>& asker) {
+  asker->recalled = neighbours_.now();
   asker->recall = neighbours_.ask(asker->volume, RecallLocks{}, [this, asker](const auto& answer) {
     answer ? drop(asker) : recall(asker);
   });
@@ -72,7 +73,12 @@ void ReadLocks::tick() {
       dismiss_(*asker);
       lose(asker);
     }
-    const Time heard = std::max(asker->heard, neighbours_.last_heard(asker->volume));
+    // Once it has had the recall, it judges nothing more on those locks, and waits only for its
+    // log.
+    const Time heard =
+        asker->recall != 0 && neighbours_.has_received(asker->volume, asker->recalled)
+            ? asker->recalled
+            : std::max(asker->heard, neighbours_.last_heard(asker->volume));
     if (asker->dismissed && now - heard > kReadLockLapseNanoseconds) drop(asker);
   }
 }

@@ -12,7 +12,8 @@
 //
 // Locks are in memory, and cost no log entry. If their holder's connection is lost, or this volume
 // gets a new sequencer, the locks are *recalled*: the other volume's sequencer, whoever that now
-// is, is asked to say when no batch counts on them. Only if that volume gives no sign of life for
+// is, is asked to say when no batch counts on them. Only if that volume gives no sign of life, or
+// has had the question and cannot save its log, for
 // kReadLockLapseNanoseconds are they dropped unasked, so that a group that is down stops nobody
 // else. A holder judges no batch unless it has been heard here far more lately than that.
 #pragma once
@@ -35,6 +36,7 @@ struct Asker {
   Time sent = 0;           // the latest message that has been heard, by its own clock
   bool dismissed = false;  // it gets no more locks or answers
   uint64_t recall = 0;     // our question
+  Time recalled = 0;
   bool inherited = false;  // it stands for whatever an earlier sequencer granted to that volume
   absl::flat_hash_map<uint64_t, LockedFacts> locks;  // by question
 };
