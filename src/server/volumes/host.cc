@@ -41,76 +41,6 @@ bool was_handed_over(const std::string& folder, const VolumeEntry& present) {
          (*store)->latest().get(freeze_key());
 }
 
-template <class T>
-Result<std::string> encoded(const Result<T>& answer) {
-  AHEAD_TRY(answer);
-  return encode(*answer);
-}
-
-Result<std::string> serve(Resident& volume, const cluster::FreezeVolume& order) {
-  return encoded(
-      volume.with_server([&](Server& server, Store&) { return server.freeze(order.number); }));
-}
-Result<std::string> serve(Resident& volume, const cluster::ManageVolume& manage) {
-  const auto reply =
-      volume.with_server([&](Server& server, Store&) { return server.manage(manage.order); });
-  AHEAD_TRY(reply);
-  if (reply->error) return Error{reply->error, std::strerror(reply->error)};
-  return encode(cluster::Nothing{});
-}
-Result<std::string> serve(Resident& volume, const cluster::AskGhost& ask) {
-  return encoded(sequencers_view_of(volume, ask));
-}
-Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {
-  return encoded(
-      volume.with_server([&](Server& server, Store& store) -> Result<std::vector<std::string>> {
-        auto entries = server.entries_after(get.after);
-        if (!entries || !get.term) return entries;
-        const LineageRow lineage = store.latest().get(lineage_key()).value_or(LineageRow{});
-        if (get.after <= store.applied() &&
-            lineage.point_at(get.after) == LogPoint{*get.term, get.after})
-          return entries;
-        return Error{ESTALE, "the volume has lost changes that this copy has"};
-      }));
-}
-Result<std::string> serve(Resident& volume, const cluster::LendSnapshot& ask) {
-  AHEAD_TRY(volume.with_server([&](Server&, Store& store) -> Status {
-    if (store.latest().get(inode_key(root_of(volume.volume())))) return {};
-    return Error{ENOENT, "that server's store lacks the volume's root"};
-  }));
-  // The borrower has just given this server the table, and will want the entries from here on.
-  // Asking for those also shows that this server is current.
-  AHEAD_TRY(volume.with_server([](Server& server, Store&) {
-    server.note_table();
-    return server.entries_after(UINT64_MAX);
-  }));
-  return encoded(volume.lender().lend(ask.borrower));
-}
-Result<std::string> serve(Resident& volume, const cluster::GetChunk& get) {
-  return encoded(volume.lender().chunk(get.hash));
-}
-Result<std::string> serve(Resident& volume, const cluster::ReadSnapshot& read) {
-  return encoded(volume.lender().read(read));
-}
-Result<std::string> serve(Resident& volume, const cluster::ReturnSnapshot& done) {
-  volume.lender().take_back(done.borrower);
-  return encode(cluster::Nothing{});
-}
-Result<std::string> serve(Resident&, const auto&) {
-  return Error{EINVAL, "that is for the peer port"};
-}
-
-// A borrower that cannot open its copy takes another, without end.
-Status check_is_readable_at(FormatVersion version, const Resident& volume) {
-  return volume.with_server([&](Server&, Store& store) -> Status {
-    const FormatVersion own =
-        store.latest().get(share_key()).value_or(ShareRow{}).cluster_version();
-    if (own <= version) return {};
-    return Error{EPROTONOSUPPORT,
-                 concat("the volume is at format version ", own, ": upgrade this server")};
-  });
-}
-
 }  // namespace
 
 Host::Host(ServerConfig config, std::optional<cluster::ClusterConfig> cluster,
@@ -576,32 +506,6 @@ bool Host::is_served(VolumeId volume) const {
     return one.second->volume() == volume &&
            one.second->with_server([](Server&, Store&) { return Status(); });
   });
-}
-
-Result<std::string> Host::control(const std::string& name, const cluster::PeerCall& call) {
-  const cluster::PeerRequest& request = call.request;
-  if (const auto* exchange = std::get_if<cluster::ExchangeTables>(&request)) {
-    if (exchange->offered && table()->version == 0) inquiry_.note_offered_table();
-    if (exchange->offered) adopt(*exchange->offered);
-    const auto own = table();
-    return encode(own->version > exchange->known ? *own : VolumeTable{.version = own->version});
-  }
-  if (std::holds_alternative<cluster::AskVolumes>(request)) return encode(hosted());
-  if (std::holds_alternative<cluster::AskReport>(request) && premises_.node)
-    return encode(premises_.node->report());
-  const auto* const ask = std::get_if<cluster::AskGhost>(&request);
-  if (const auto root = find_resident(VolumeId::root); ask && root && name == name_of({}, 0))
-    return encoded(sequencers_view_of(*root, *ask));
-  const Residents present = residents();
-  const auto found = present.find(name);
-  if (found == present.end()) return Error{EAGAIN, "it does not hold " + name};
-  // Its next group would know of no doubt.
-  if (std::holds_alternative<cluster::FreezeVolume>(request) &&
-      inquiry_.doubts_ghosts_of(found->second->volume()))
-    return Error{EAGAIN, "it is closed to users"};
-  if (std::holds_alternative<cluster::LendSnapshot>(request))
-    AHEAD_TRY(check_is_readable_at(call.version, *found->second));
-  return std::visit([&](const auto& asked) { return serve(*found->second, asked); }, request);
 }
 
 }  // namespace ahead::server::volumes

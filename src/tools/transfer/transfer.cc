@@ -4,13 +4,13 @@
 #include <deque>
 #include <iostream>
 #include <map>
-#include <random>
 #include <set>
 
 #include "base/log.h"
 #include "base/units.h"
 #include "fs/content/chunk.h"
 #include "tools/transfer/copy_rights.h"
+#include "tools/transfer/staging.h"
 #include "tools/transfer/surplus.h"
 #include "wire/local/mount_table.h"
 
@@ -60,28 +60,6 @@ struct Making : Pair {
   TreeEntry folder;              // that holds it
   std::optional<TreeEntry> old;  // what has the name until the copy is whole
 };
-
-// A staging name has digits for the file's name, for the source's version, and random ones. Another
-// transfer may be replacing the same file. This way no name ever leads to a second file, which
-// would be renamed in place of the first, and all who write to one file write the same bytes.
-constexpr size_t kNameDigits = 10, kVersionDigits = 12;
-
-std::string stem_for_name(const TreeEntry& source) {
-  return concat(kStagingPrefix, to_hex(hash_chunk(source.name())).substr(0, kNameDigits));
-}
-
-std::string stem_for_version(const TreeEntry& source) {
-  const Inode& inode = source.inode;
-  const std::string version =
-      concat(uint64_t(inode.ino), " ", inode.size, " ", inode.mtime, " ", inode.ctime);
-  return stem_for_name(source) + to_hex(hash_chunk(version)).substr(0, kVersionDigits);
-}
-
-std::string new_staging_name(const TreeEntry& source) {
-  std::random_device random;
-  const std::string digits = to_hex(hash_chunk(concat(random(), " ", random())));
-  return stem_for_version(source) + digits.substr(0, kStagingDigits - kNameDigits - kVersionDigits);
-}
 
 // A hard link cannot leave its volume or disk, so a source has one copy on each.
 using LinkKey = std::tuple<dev_t, Ino, dev_t>;
@@ -273,8 +251,7 @@ class Pass {
     for (const TreeEntry& source : wanted) own_names.insert(stem_for_name(source));
     for (const auto& [name, copy] : copies) {
       if (is_staged(*copy) && !sources.contains(name) &&
-          (options_.mirror ||
-           own_names.contains(name.substr(0, kStagingPrefix.size() + kNameDigits))))
+          (options_.mirror || own_names.contains(name_stem_of(name))))
         leftovers_.emplace(name, copy);
     }
     for (const auto& [name, copy] : leftovers_) copies.erase(name);
