@@ -97,7 +97,6 @@ def test_a_restarted_server_finds_its_peers_though_look_ups_are_slow(lab, first_
     eventually(lambda: "its etcd member is starting" in restarted.errors, 45)
 
 
-@pytest.mark.known_bug("core9", controls=["control"])
 @pytest.mark.lab(servers=3, leases=True)
 @pytest.mark.parametrize("is_listed", [False, True], ids=["client_from_before", "control"])
 def test_a_failover_to_a_server_that_has_replaced_another_stalls_clients_for_under_two_seconds(lab, is_listed):

@@ -10,7 +10,6 @@ from operator_rig import ends_within
 pytestmark = pytest.mark.lab(leases=False)
 
 
-@pytest.mark.known_bug("setup9", controls=("free",))
 @pytest.mark.parametrize("port", ["taken", "free"])
 def test_a_server_says_that_it_is_ready_only_if_it_can_listen(lab, port):
     """`systemctl` goes by that, and so does `ahead setup`."""

@@ -3,6 +3,7 @@ import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -136,6 +137,28 @@ def test_a_deleted_volume_that_an_older_disk_brings_back_is_in_the_backups(lab, 
     if is_in_use and ahead(f"backup {lab.folder} nightly", lab.scratch, status=None).status == 0:
         ahead("verify-backup nightly", lab.scratch)
         ahead(f"restore {lab.folder} nightly --path chip/g --to g", lab.scratch)
+
+
+@pytest.mark.lab(servers=2, groups=2, leases=False)
+def test_a_volume_that_has_gone_back_past_its_deletion_takes_writes_only_with_a_name(lab):
+    """A program that was away during the deletion is still inside. Then the volume above goes back too."""
+    lab.volume("create", "chip", group=2)
+    ann = lab.client("ann")
+    ann.plain("mkdir chip/rtl; echo design >chip/rtl/f")
+    shell = ann.start_plain("echo; read; mkdir new", cwd="chip/rtl", stdin=subprocess.PIPE)
+    shell.read_line()
+    ann.link("--cut")
+    with undone_on(lab, 1):
+        (lab.scratch / "old").rename(lab.scratch / "first")
+        with undone_on(lab, 2):
+            lab.volume("delete", "chip --destroy")
+        (lab.scratch / "first").rename(lab.scratch / "old")
+        ann.link("--heal")
+        shell.tell()
+        assert "Read-only file system" in shell.finish(1).errors
+        ann.daemon("stop")
+    bob = lab.client("bob")
+    eventually(lambda: bob.plain("mkdir chip/rtl/new", status=None).status == 0)
 
 
 @pytest.mark.lab(servers=2, groups=2)

@@ -195,6 +195,9 @@ int Transaction::make(const Mutation& proposed) {
   if (proposed.verb == Verb::lock &&
       (proposed.mode == F_UNLCK || proposed.mode == Mutation::kTakeOver || was_kept(proposed)))
     return lock(proposed);
+  if (volume_of(proposed) != VolumeId::root && !is_server_ && proposed.verb != Verb::lock &&
+      state_.find(share_key())->is_nameless)
+    return EROFS;
   if (proposed.has(Mutation::kOfVolume)) {
     if (!is_server_) return EPERM;
     // Its sender has stalled, and another administrator has taken over.
