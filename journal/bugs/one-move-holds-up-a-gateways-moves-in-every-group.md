@@ -8,7 +8,13 @@ Found by: a tester of the NFS gateway and of Linux 6.1
 **Cause.** Linux has one lock for all the moves between folders of a file system. The ordinary mount lets its holder go (`Request::note_move_lock`), and nothing in `gateway/operations.cc` does.
 By reading, the NFS server takes that lock before its look-ups, so the request that waits may be a GETATTR, a LOOKUP or the RENAME.
 
-**Fix.** None yet. Once a volume is known to be down, answer every request about it with `EAGAIN`, those already waiting too, and a change only after it has expired. That would also cure gateway6.
+**Fix.** The gateway lets the holder of that lock go, as the ordinary mount does. And while only some volumes are down, a thread of the NFS server that looks up, reads, writes or asks for
+attributes there gets `ETIMEDOUT`, which that server turns into "try again later". A write gets it only once it has expired. Changes of names still wait, since a second try could fail for the first's success.
+
+That should also end gateway6, where one upload took all the NFS server's threads. It has been tried only with a thread that is named like them
+(`test_a_thread_of_the_nfs_server_is_told_to_try_later_while_only_its_volume_is_down`), so that bug's test keeps its mark until it has run on a kernel with the real server.
+
+**Cost.** NFS machines poll during such an outage, and may take some seconds to notice its end.
 
 **Test.** `test_a_file_moves_between_folders_while_a_move_waits_for_another_group` in `tests/system/test_gateway_rivals.py`.
 

@@ -83,7 +83,7 @@ def test_a_lost_lock_keeps_nobody_but_its_holder_from_the_file(centre, gateway, 
     assert seen == ["locked", "text"]
 
 
-@pytest.mark.known_bug("kernel4", controls=("within a folder",))
+@pytest.mark.known_bug("kernel4", controls=("within a folder",), race=True)
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("target", ["far/b", "far/a"], ids=["between folders", "within a folder"])
 def test_a_file_moves_between_folders_while_a_move_waits_for_another_group(lab, centre, gateway, target):
@@ -107,6 +107,24 @@ def test_a_file_moves_between_folders_while_a_move_waits_for_another_group(lab, 
     finally:
         lab.server(2, "start")
         far.finish(status=None), near.finish()
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_thread_of_the_nfs_server_is_told_to_try_later_while_only_its_volume_is_down(lab, centre, gateway):
+    """Or one upload would take all that server's threads. The first write is on its way before the outage is known."""
+    lab.volume("create", "far", group=2)
+    centre.plain("chmod 777 far")
+    server = start_serving(gateway, """
+        libc.prctl(15, b"nfsd")
+        file = os.open("far/out", os.O_RDWR | os.O_CREAT)
+        print("open"), input()
+        print(outcome(lambda: os.pwrite(file, b"refused", 0)), outcome(lambda: os.fstat(file))), input()
+        while outcome(lambda: os.pwrite(file, b"new", 0)) == "ETIMEDOUT": pass""")
+    assert server.read_line() == "open\n", server.errors
+    lab.server(2, "kill"), server.tell()
+    assert server.read_line() == "ETIMEDOUT ETIMEDOUT\n"
+    lab.server(2, "start"), server.tell(), server.finish()
+    assert centre.plain("cat far/out").output == "new"
 
 
 def test_nothing_is_saved_to_a_file_that_a_colleague_has_replaced(centre, gateway):

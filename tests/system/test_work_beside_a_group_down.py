@@ -200,7 +200,6 @@ def test_a_folder_above_healthy_volumes_can_be_closed_while_another_group_is_dow
     ann.plain("chmod 700 home")
 
 
-@pytest.mark.known_bug("core12", controls=["control"])
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("is_group_down", [True, False], ids=["another_group_is_down", "control"])
 def test_a_flock_is_free_once_its_holder_has_ended_while_another_group_is_down(lab, is_group_down):

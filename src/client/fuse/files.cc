@@ -44,7 +44,8 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
                               : (*handle)->inode->read(offset, {buffer.get(), size});
   // A job waits out any outage, and a page that is refused would give its program SIGBUS.
   while (!length && length.error().code == EIO && (*handle)->keeps_locks && file->lock_owner == 0 &&
-         request.mount.share.client().is_cut_off() && !request.mount.self_access.has_ended()) {
+         request.mount.share.client().is_cut_off(node.ino) &&
+         !request.mount.self_access.has_ended()) {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
     length = (*handle)->inode->read(offset, {buffer.get(), size});
   }
@@ -85,7 +86,7 @@ void drain_pages(Request& request, Handle& handle, size_t size) {
   std::shared_ptr<void> jobs_waiting;
   for (const uint64_t batches = file.send_now();
        !file.drain(batches, std::chrono::milliseconds(100));) {
-    if (jobs_waiting || !client.is_cut_off() || !is_killed() ||
+    if (jobs_waiting || !client.is_cut_off(file.ino()) || !is_killed() ||
         !request.mount.handles.is_only_handle(handle) || !file.abandon(handle.id, batches))
       continue;
     jobs_waiting = client.keep_jobs_from(file.ino());

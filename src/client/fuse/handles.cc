@@ -132,7 +132,7 @@ std::vector<std::shared_ptr<OpenInode>> Handles::open_inodes() {
 void Handles::drain_unless_cut_off(OpenInode& open, const std::function<bool()>& is_needed) {
   using namespace std::chrono_literals;
   const uint64_t batches = open.send_now();
-  const auto may_pass_over = [&] { return share_.client().is_cut_off() && !is_needed(); };
+  const auto may_pass_over = [&] { return share_.client().is_cut_off(open.ino()) && !is_needed(); };
   for (auto pause = 0ms; !open.drain(batches, pause) && !may_pass_over();) pause = 100ms;
 }
 
@@ -169,24 +169,30 @@ Status Handles::drain_for_release(Ino locked, StreamId guard, pid_t thread,
 // If a batch fails, its verdict corrects the cache.
 Status Handles::refresh_each(const std::function<bool(Ino)>& is_needed) {
   using namespace std::chrono_literals;
-  const auto refresh = [&](const auto& wanted) {
-    StepWriter steps;
-    for (const auto& open : open_inodes()) {
-      if (!wanted(open->ino())) continue;
-      if (const Result<Inode> inode = share_.inode(open->ino()))
-        steps.add(guess_about(*inode, Aspect::attributes));
-    }
-    return share_.submit(std::move(steps));
+  const auto may_pass_over = [&](Ino ino) {
+    return share_.client().is_cut_off(ino) && !is_needed(ino);
   };
-  std::future<Result<Verdict>> verdict;
-  const auto has_come = [&] { return verdict.wait_for(100ms) == std::future_status::ready; };
-  while (!share_.client().is_cut_off()) {
-    if (!verdict.valid()) verdict = refresh([](Ino) { return true; });
-    if (!has_come()) continue;
-    AHEAD_TRY(verdict.get());
-    return {};
+  struct Part {
+    std::vector<Ino> files;
+    StepWriter steps;
+    std::future<Result<Verdict>> verdict;
+  };
+  std::map<VolumeId, Part> parts;
+  for (const auto& open : open_inodes()) {
+    if (may_pass_over(open->ino())) continue;
+    const Result<Inode> inode = share_.inode(open->ino());
+    if (!inode) continue;
+    Part& part = parts[volume_of(inode->ino)];
+    part.files.push_back(inode->ino);
+    part.steps.add(guess_about(*inode, Aspect::attributes));
   }
-  AHEAD_TRY(refresh(is_needed).get());
+  for (auto& [volume, part] : parts) part.verdict = share_.submit(std::move(part.steps));
+  for (auto& [volume, part] : parts) {
+    bool has_come = false;
+    while (!has_come && !std::ranges::all_of(part.files, may_pass_over))
+      has_come = part.verdict.wait_for(100ms) == std::future_status::ready;
+    if (has_come) AHEAD_TRY(part.verdict.get());
+  }
   return {};
 }
 

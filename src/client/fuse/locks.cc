@@ -371,7 +371,7 @@ Status warn_of_last_close(Request& request, Handle& handle) {
   if (mount.handles.is_only_handle(handle) &&
       mount.share.client().held_locks().is_open_in_family(request.thread, inode.ino()))
     return {};
-  if (mount.share.client().is_cut_off()) return {};
+  if (mount.share.client().is_cut_off(inode.ino())) return {};
   // Otherwise the release would come late.
   Status saved = save_guarded(mount, nullptr, handle, {uint64_t(handle.id)}, request.thread, false);
   inode.warn_of_release(handle.id, 2 * mount.share.client().round_trip() + kSecond / 2);

@@ -103,7 +103,7 @@ void PageKeeper::keep_writing_back() {
     lock.unlock();
     for (const auto& [file, weak] : all) {
       const std::shared_ptr<Grip> grip = weak.lock();
-      if (Inode inode; grip && grip->are_jobs_kept && !client_.is_cut_off() &&
+      if (Inode inode; grip && grip->are_jobs_kept && !client_.is_cut_off(file) &&
                        client_.cache().find_inode(file, inode) && inode.size <= kLargestFile)
         start_sending(self_access_, *grip, 0);
     }

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "client/fuse/gateway/nfs_server.h"
 #include "client/fuse/shared_host.h"
 #include "client/fuse/workers.h"
 #include "fs/snapshot.h"
@@ -81,7 +82,8 @@ Request::Request(fuse_req_t request, MountState& user, Interruptible interruptib
 }
 
 Request::~Request() {
-  if (interrupted_ || moves_in_ != Ino::none || holds_file_lock_) mount.interrupts.remove(*this);
+  if (interrupted_ || is_repeatable_ || moves_in_ != Ino::none || holds_file_lock_)
+    mount.interrupts.remove(*this);
 }
 
 Walk& Request::walk() {
@@ -112,19 +114,40 @@ void Request::note_file_lock() {
 
 bool Request::holds_up_killed_writer() {
   if (!holds_file_lock_ || Clock::now() < next_look_for_waiters_ ||
-      !mount.share.client().is_cut_off())
+      !mount.share.client().is_cut_off(ino_of(node)))
     return false;
   next_look_for_waiters_ = Clock::now() + 1s;
   return is_awaited_by_killed_writer(mount.self_access.device(), ino_of(node), thread);
 }
 
+Status Request::note_repeatable() {
+  is_repeatable_ = true;
+  if (holds_up_nfs_server()) return Error{ETIMEDOUT};
+  mount.interrupts.add(*this);
+  return {};
+}
+
+bool Request::holds_up_nfs_server() const {
+  return is_repeatable_ && mount.share.client().down_alone_for(ino_of(node)) > 0s &&
+         is_nfs_thread(thread);
+}
+
 bool Request::holds_up_other_moves() {
   constexpr auto kLongerThanAnElection = 6s;  // beyond the seconds before an outage is known
-  if (moves_in_ == Ino::none || Clock::now() < next_look_for_waiters_ ||
-      mount.share.client().down_alone_for(moves_in_) < kLongerThanAnElection)
+  const Ino folder = is_repeatable_ ? ino_of(node) : moves_in_.load();
+  if (folder == Ino::none || Clock::now() < next_look_for_waiters_ ||
+      mount.share.client().down_alone_for(folder) < kLongerThanAnElection)
     return false;
+  // On a gateway the kernel also asks for attributes under that lock.
+  if (const auto call = is_repeatable_ ? Caller(thread).system_call() : std::nullopt;
+      is_repeatable_ &&
+      (!call || call->paths.empty() || call->paths[0].goal != Goal::rename_source)) {
+    next_look_for_waiters_ = Clock::time_point::max();
+    return false;
+  }
   // One that would then wait for the same servers gains nothing.
   const bool is_awaited = std::ranges::any_of(blocked_renamers(), [this](pid_t renamer) {
+    if (MountState::is_exported) return true;  // nothing tells where an NFS server's move is
     const Ino place = place_of_rename(mount, renamer);
     return place != Ino::none && mount.share.client().down_alone_for(place) == 0s;
   });
@@ -133,7 +156,7 @@ bool Request::holds_up_other_moves() {
 }
 
 Status Request::await_servers(Ino ino) {
-  if (!mount.share.client().is_cut_off()) return {};
+  if (!mount.share.client().is_cut_off(ino)) return {};
   const Result<Inode> answer = mount.share.inode(ino, true);
   if (!answer && answer.error().code == EIO) return answer.error();
   return {};
@@ -189,16 +212,21 @@ bool Request::try_to_abandon() {
   Client& client = mount.share.client();
   const uint64_t signals = interrupted_ ? pending_signals(thread) : 0;
   const bool is_in_the_way = holds_up_other_moves();
+  const bool is_to_be_repeated = holds_up_nfs_server();
   const bool keeps_the_dead = holds_up_killed_writer();
   std::unique_lock lock(mutex_);
   const Interruptible now = interruptible_;
-  if (now == Interruptible::no || (now == Interruptible::when_cut_off && !client.is_cut_off()) ||
+  // Writes that their own volume is taking are not left behind. Others may wait for any volume.
+  const bool is_cut_off =
+      unsaved_ ? client.is_cut_off(unsaved_->inode->ino()) : client.is_cut_off();
+  if (now == Interruptible::no || (now == Interruptible::when_cut_off && !is_cut_off) ||
       Clock::now() < may_be_changing_until_)
     return false;
   const bool may_stop =
       now != Interruptible::if_killed &&
       Clock::now() - started > 2s + 4 * std::chrono::nanoseconds(client.round_trip());
-  if (!is_in_the_way && !keeps_the_dead && !ends_wait(signals, may_stop)) return false;
+  if (!is_in_the_way && !is_to_be_repeated && !keeps_the_dead && !ends_wait(signals, may_stop))
+    return false;
   if (unsaved_) {
     OpenInode& file = *unsaved_->inode;
     if (!unsaved_batches_) unsaved_batches_ = file.send_now();
@@ -210,7 +238,8 @@ bool Request::try_to_abandon() {
   if (const fuse_req_t request = unanswered_.exchange(nullptr)) {
     fuse_req_interrupt_func(request, nullptr, nullptr);
     // Programs take EINTR from close for success.
-    fuse_reply_err(request, is_in_the_way || now == Interruptible::when_cut_off ? EIO : EINTR);
+    const int error = is_in_the_way || now == Interruptible::when_cut_off ? EIO : EINTR;
+    fuse_reply_err(request, is_to_be_repeated ? ETIMEDOUT : error);
   }
   return true;
 }

@@ -115,6 +115,9 @@ class Request {
   // Linux holds a file's lock during its fsync, and a writer waits for that even if it is killed.
   // If one does so in an outage, this request gets EINTR. Its writes stay on their way.
   void note_file_lock();
+  // For a gateway's request that an NFS client may send again. The NFS server has few threads, so
+  // while only some volumes are down, those that would wait for one get ETIMEDOUT: "try later".
+  Status note_repeatable();
   // Comes before a change to this inode. In a known outage, the caller then waits with nothing
   // sent.
   Status await_servers(Ino ino);
@@ -148,6 +151,7 @@ class Request {
   bool is_in_deleted_snapshot() const;
 
   bool holds_up_other_moves();
+  bool holds_up_nfs_server() const;
   bool holds_up_killed_writer();
 
   std::atomic<fuse_req_t> unanswered_;
@@ -158,6 +162,7 @@ class Request {
   std::optional<uint64_t> unsaved_batches_;
   std::shared_ptr<void> jobs_waiting_;
   std::atomic<bool> interrupted_ = false;
+  std::atomic<bool> is_repeatable_ = false;
   std::atomic<Ino> moves_in_ = Ino::none;
   std::atomic<bool> holds_file_lock_ = false;
   Clock::time_point next_look_for_waiters_;  // the watcher's alone

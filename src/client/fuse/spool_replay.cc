@@ -347,10 +347,12 @@ SpoolReplay::SpoolReplay(Client& client, const std::string& clients_folder) : sh
         std::async(std::launch::async, &SpoolReplay::replay_all, this, std::move(try_all)));
   }
   client.let_jobs_know();
+  auto next = found.begin();
   for (const auto& volume : volumes_) {
+    const Ino root = root_of(next++->first);
     const auto least = Clock::now() + 5s;
     while (volume.wait_for(100ms) != std::future_status::ready &&
-           (Clock::now() < least || !client.is_cut_off()) && Clock::now() < least + 55s)
+           (Clock::now() < least || !client.is_cut_off(root)) && Clock::now() < least + 55s)
       continue;
   }
 }

@@ -27,7 +27,7 @@ void Unlinks::await_counting(const Inode& shown, pid_t thread) {
   };
   std::unique_lock lock(mutex_);
   // A colleague may have removed another name, while this unlink waits for the servers.
-  while (std::ranges::any_of(uncounted_, may_count_twice) && !share_.client().is_cut_off())
+  while (std::ranges::any_of(uncounted_, may_count_twice) && !share_.client().is_cut_off(shown.ino))
     counted_.wait_for(lock, std::chrono::milliseconds(100));
 }
 

@@ -153,6 +153,7 @@ Status remove_name(Request& request, fuse_ino_t folder, const char* name) {
 Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino_t to_folder,
                  const char* to_name, unsigned flags) {
   if (flags != 0) return Error{EINVAL};  // NFS has none
+  if (folder != to_folder) request.note_move_lock(Ino{folder});
   return change_names(request, {.verb = Verb::rename,
                                 .folder = Ino{folder},
                                 .name = name,
@@ -268,15 +269,26 @@ Status open_folder(Request& request, fuse_ino_t node, fuse_file_info* file) {
   return {};
 }
 
+template <auto operation, class... Arguments>
+Status repeatable(Request& request, Arguments... arguments) {
+  AHEAD_TRY(request.note_repeatable());
+  return operation(request, arguments...);
+}
+
+template <auto operation, class... Arguments>
+void serve_repeatable(fuse_req_t raw, Arguments... arguments) {
+  serve<repeatable<operation, Arguments...>>(raw, arguments...);
+}
+
 // Those that HandleDecoder may answer instead.
 void add_decoded_operations(fuse_lowlevel_ops& all) {
   all.lookup = [](fuse_req_t raw, fuse_ino_t folder, const char* name) {
     if (!ExportState::of(raw).decoder.look_up(raw, Ino{folder}, name))
-      serve<look_up>(raw, folder, name);
+      serve_repeatable<look_up>(raw, folder, name);
   };
   all.getattr = [](fuse_req_t raw, fuse_ino_t node, fuse_file_info*) {
     if (!ExportState::of(raw).decoder.get_attributes(raw, Ino{node}))
-      serve<get_attributes>(raw, node);
+      serve_repeatable<get_attributes>(raw, node);
   };
   all.getxattr = [](fuse_req_t raw, fuse_ino_t node, const char* name, size_t room) {
     if (!ExportState::of(raw).decoder.get_xattr(raw)) ordinary().getxattr(raw, node, name, room);
@@ -295,8 +307,8 @@ void add_decoded_operations(fuse_lowlevel_ops& all) {
 
 void add_open_file_operations(fuse_lowlevel_ops& all) {
   all.open = serve<open_file>;
-  all.read = serve<read_bytes>;
-  all.write = serve<write_bytes>;
+  all.read = serve_repeatable<read_bytes>;
+  all.write = serve_repeatable<write_bytes>;
   all.getlk = serve<test_lock>;
   all.setlk = [](fuse_req_t raw, fuse_ino_t node, fuse_file_info* file, struct flock* range, int) {
     const Mutation lock = lock_request(node, file->lock_owner, *range);
@@ -326,7 +338,7 @@ fuse_lowlevel_ops export_operations() {
                    fuse_file_info*) {
     ExportedNodes& nodes = ExportState::of(raw).nodes;
     if (which & FUSE_SET_ATTR_SIZE) {
-      serve<resize>(raw, node, wanted->st_size);
+      serve_repeatable<resize>(raw, node, wanted->st_size);
     } else {
       ordinary().setattr(raw, node, wanted, which, nullptr);
     }
