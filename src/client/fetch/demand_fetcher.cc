@@ -33,6 +33,9 @@ void DemandFetcher::want(Want want, Done done, Extent extent, Reader reader) {
     want.offset = std::min(want.offset, want.size);
     want.length =
         std::min({want.length, want.size - want.offset, cache_.segments().capacity() / 4});
+    // A job reads the cache itself, and may have met a bad sector. A failure here evicts that.
+    std::string first(std::min(want.length, kBlockBytes - want.offset % kBlockBytes), '\0');
+    cache_.read({.size = want.size, .content = want.root}, want.offset, first);
   }
   const auto waiter = std::make_shared<Waiter>(std::move(want), std::move(done), extent, reader);
   waiter->lost_segments = cache_.segments().lost();
