@@ -98,6 +98,35 @@ def test_a_call_that_failed_as_the_whole_client_was_killed_has_no_later_effect(l
     assert centre.plain("cat result").output == "new\n"
 
 
+BUSY = """import os, select
+file = os.open("result", os.O_WRONLY | os.O_SYNC)
+os.pwrite(file, b"busy", 0), print(flush=True)
+while not select.select([0], [], [], 0)[0]: os.pwrite(file, b"busy", 0)
+os.pwrite(file, b"newest", 0)"""
+
+
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("change", ["os.ftruncate(file, 1)", "os.pwrite(file, b'stale', 0)"])
+def test_a_change_of_a_busy_file_is_made_and_a_killed_clients_lands_on_no_later_save(lab, change):
+    """The client is killed just after it has sent its second change for the third time, the first two having been overtaken."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("printf starts >result")
+    program = script_file(lab, f"""import os
+file = os.open("result", os.O_WRONLY | os.O_SYNC)
+for _ in range(3): {change}, print(flush=True), input()""")
+    caller = office.start_plain(f"exec {PYTHON} {program}", stdin=subprocess.PIPE)
+    caller.read_line(), office.link("--rtt=1s")
+    colleague = centre.start_plain(f"exec {PYTHON} -c '{BUSY}'", stdin=subprocess.PIPE)
+    colleague.read_line(), caller.tell()
+    assert caller.read_line() == "\n", caller.errors
+    victims = [office.pid, exit_keeper(office)]
+    caller.tell(), time.sleep(2.2)  # at any other moment, it only shows less
+    for victim in victims:
+        os.kill(victim, signal.SIGKILL)
+    caller.finish(None), colleague.finish(), time.sleep(1)
+    assert centre.plain("cat result").output == "newest"
+
+
 @pytest.mark.unsanitized
 @trigger("its clock stands still")
 def test_an_ended_job_changes_nothing_after_its_server_was_paused(lab, case):

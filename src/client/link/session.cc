@@ -9,7 +9,7 @@ namespace {
 
 // All that was sent behind a batch that fails is sent again, which a busy server cannot afford.
 constexpr size_t kBusyWindow = 3;
-// Others may change a file more often than once a round trip. Only its expiry guards a batch then.
+// A server that gives a batch no turn at a busy file would starve it. Its expiry must then do.
 constexpr int kMostTimesOvertaken = 2;
 
 // Encodes `message` as a ToServer without copying it into one.
@@ -46,6 +46,7 @@ void Session::Envelope::address(Batch& batch) const {
   batch.doubted_groups = doubted_groups;
   batch.expires = expires;
   batch.alive_at = alive_at;
+  batch.waits_for_turn = waits_for_turn;
   if (!floor) return;
   if (!batch.crossing) batch.crossing.emplace();
   if (!batch.crossing->floor) batch.crossing->floor = floor;
@@ -161,8 +162,10 @@ void Session::send_batch(Stream& stream, OpenBatch& open) {
     envelope.doubted_groups = doubts_about_(*batch.assumed_groups);
   if (batch.expires && deadlines_.expiry_for) {
     envelope.expires = deadlines_.expiry_for(batch, bulk ? bulk_bytes() + batch.steps.size() : 0);
-    if (!batch.alive_at && stream.times_overtaken < kMostTimesOvertaken)
+    if (!batch.alive_at && stream.times_overtaken < kMostTimesOvertaken) {
       envelope.alive_at = deadlines_.alive_at();
+      envelope.waits_for_turn = stream.times_overtaken > 0;
+    }
   }
   if (!stream.is_floor_known) envelope.floor = stream.floor;
   auto make = [content = open.content, envelope = std::move(envelope), deduplicates] {

@@ -87,6 +87,7 @@ class Session {
     std::vector<uint32_t> doubted_groups;
     std::optional<Expiry> expires;
     std::optional<Date> alive_at;
+    bool waits_for_turn = false;
     std::optional<TimeFloor> floor;
   };
 

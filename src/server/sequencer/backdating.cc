@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "fs/blocks.h"
+
 namespace ahead::server {
 namespace {
 
@@ -12,6 +14,15 @@ Time to_time(Clock::time_point time) {
 ReadTimes::Fact fact_of(uint8_t use, Ino ino, std::string_view name) {
   constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
   return ReadTimes::Fact{static_cast<uint64_t>(ReadTimes::fact_of(ino, name)) + use * kOdd};
+}
+
+// False, with no visit, unless it is a write at an offset. A block's number serves as a name.
+bool for_each_block(const Mutation& write, auto visit) {
+  if (write.verb != Verb::write || write.is_append() || write.data.empty()) return false;
+  const uint64_t last = (write.offset + write.data.size() - 1) / kBlockBytes;
+  for (uint64_t block = write.offset / kBlockBytes; block <= last; block++)
+    visit(std::string_view(reinterpret_cast<const char*>(&block), sizeof block));
+  return true;
 }
 
 }  // namespace
@@ -64,7 +75,10 @@ Time Backdating::last(Use use, Ino ino, std::string_view name, StreamId except) 
 }
 
 DateCheck::DateCheck(Backdating& backdating, const Batch& batch, std::optional<Time> converted)
-    : all_(backdating), stream_(batch.stream), alive_at_(batch.alive_at) {
+    : all_(backdating),
+      stream_(batch.stream),
+      alive_at_(batch.alive_at),
+      waits_for_turn_(batch.waits_for_turn) {
   if (!batch.date || batch.dated_steps == 0) return;
   const bool is_ours =
       batch.date->volume == all_.now_.volume && batch.date->epoch == all_.now_.epoch;
@@ -83,6 +97,14 @@ DateCheck::~DateCheck() {
 
 void DateCheck::note_if_made(Use use, Ino ino, std::string_view name) {
   changes_.push_back(fact_of(static_cast<uint8_t>(use), ino, name));
+}
+
+void DateCheck::note_change(const Mutation& mutation, Ino file) {
+  note_if_made(Use::change, file);
+  if (!for_each_block(mutation, [&](auto block) { note_if_made(Use::block, file, block); }))
+    note_if_made(Use::reshaped, file);
+  changed_files_.push_back(file);
+  continues_write_ |= mutation.has(Mutation::kContinues);
 }
 
 void DateCheck::commit() {
@@ -158,8 +180,17 @@ bool DateCheck::is_overtaken(const Mutation& mutation, const Plan& plan) const {
                          alive_at_->time <= now.time;
   return std::any_of(plan.touches, plan.touches + plan.touch_count, [&](const Touch& touch) {
     return touch.role != Touch::Role::created && touch.role != Touch::Role::folder &&
-           (!can_judge || last(Use::change, touch.ino) > alive_at_->time);
+           (!can_judge || last_change_under(mutation, touch.ino) > alive_at_->time);
   });
+}
+
+// Machines that fill their own parts of one file overwrite nothing, and need not take turns.
+Time DateCheck::last_change_under(const Mutation& mutation, Ino file) const {
+  const Time any = last(Use::change, file);
+  if (!waits_for_turn_) return any;
+  Time under = last(Use::reshaped, file);
+  const auto raise = [&](auto block) { under = std::max(under, last(Use::block, file, block)); };
+  return for_each_block(mutation, raise) ? std::min(any, under) : any;
 }
 
 Time DateCheck::last_read_of_a_tree_above(const Plan& plan, StateCache& state) {
@@ -190,7 +221,7 @@ void DateCheck::check(uint32_t step, const Mutation& mutation, const Plan& plan,
   if (mutation.verb == Verb::lock) return note(Use::lock, mutation.ino);
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
     if (touch.role != Touch::Role::created && touch.role != Touch::Role::folder)
-      note_if_made(Use::change, touch.ino);
+      note_change(mutation, touch.ino);
     if (touch.changes_access && (mutation.verb == Verb::set_attributes || mutation.list_kind()))
       note_if_made(Use::new_mode, touch.ino);
   }

@@ -57,6 +57,8 @@ class Backdating {
     tree,      // see note_tree()
     name,      // a mutation has asked about it, or with no name about its folder's being empty
     restored,  // it has got a value that it may have had before; with no name, some name there has
+    block,     // of a file: a write at an offset has changed it
+    reshaped,  // of a file: any other change
   };
 
   void note(Use use, Ino ino, std::string_view name, StreamId by);
@@ -91,6 +93,8 @@ class DateCheck {
   // very batches that it is waiting for.
   void commit();
 
+  const std::vector<Ino>& changed_files() const { return changed_files_; }  // with repeats
+  bool continues_write() const { return continues_write_; }
   // The late steps, in order. See Conflict::kLate and the errors beside it.
   std::vector<Conflict>& conflicts() { return late_.empty() ? overtaken_ : late_; }
 
@@ -99,6 +103,7 @@ class DateCheck {
 
   Time last_touch(const Mutation& mutation, const Plan& plan) const;
   bool is_overtaken(const Mutation& mutation, const Plan& plan) const;
+  Time last_change_under(const Mutation& mutation, Ino file) const;
   Time last_read_of_a_tree_above(const Plan& plan, StateCache& state);
   Time last_touch_of_name(Ino folder, std::string_view name) const;
   void note(Use use, Ino ino, std::string_view name = {}) { all_.note(use, ino, name, stream_); }
@@ -106,11 +111,13 @@ class DateCheck {
     return all_.last(use, ino, name, stream_);
   }
   void note_if_made(Use use, Ino ino, std::string_view name = {});
+  void note_change(const Mutation& mutation, Ino file);
   void judge(uint32_t step, Time last_touch);
 
   Backdating& all_;
   const StreamId stream_;
   const std::optional<Date> alive_at_;
+  const bool waits_for_turn_;
   Time date_ = 0;
   uint32_t dated_steps_ = 0;
   Ino searched_{};  // by the last guess of a name
@@ -118,6 +125,8 @@ class DateCheck {
   Time searched_has_its_mode_since_ = 0;
   absl::flat_hash_set<Ino> climbed_;  // one late step is enough for each
   std::vector<ReadTimes::Fact> changes_;
+  std::vector<Ino> changed_files_;
+  bool continues_write_ = false;
   std::vector<Conflict> late_, overtaken_;
 };
 

@@ -30,6 +30,12 @@ struct Sequencer::Trial {
   bool mutates() const { return transaction.mutations() > 0; }
   bool is_check() const { return caller.check.asker != nullptr; }
   void refuse_last_mutation(int error) { conflicts = {{transaction.last_mutation(), error}}; }
+  Next defer() {
+    conflicts.clear();
+    judgement.verdict.outcome = Outcome::skipped;
+    judgement.deferred = true;
+    return Next::stop;
+  }
   const std::vector<FactKey>& changes() {
     if (changed.empty()) changed = transaction.facts_changed();
     return changed;
@@ -91,17 +97,25 @@ Result<Sequencer::Next> Sequencer::run(Trial& trial) {
   trial.conflicts = std::move(transaction.conflicts());
   if (!trial.conflicts.empty() && trial.conflicts.back().error == LongWrites::kDeferred) {
     trial.conflicts.pop_back();
-    if (trial.may_pass()) {
-      trial.judgement.verdict.outcome = Outcome::skipped;
-      trial.judgement.deferred = true;
-      return Next::stop;
-    }
+    if (trial.may_pass()) return trial.defer();
   }
   if (trial.may_pass()) {
     trial.conflicts = std::move(trial.date_check.conflicts());
     trial.is_only_late = !trial.conflicts.empty();
   }
-  return Next::go_on;
+  return must_await_turn(trial) ? trial.defer() : Next::go_on;
+}
+
+bool Sequencer::must_await_turn(Trial& trial) {
+  const std::optional<Date> now = backdating_.now();
+  // A client of an older release would not know what to do with a deferral.
+  if (!now || trial.caller.version < kLongWritesVersion) return false;
+  const std::vector<Ino>& files = trial.date_check.changed_files();
+  if (trial.judgement.verdict.was_overtaken() && ChangeTurns::may_wait(trial.batch, *now))
+    return change_turns_.line_up(trial.batch, files, now->time), true;
+  // Whoever has the turn is waiting for the rest of a long write.
+  return trial.may_pass() && !trial.date_check.continues_write() &&
+         !change_turns_.admit(trial.batch.stream, files, now->time);
 }
 
 Sequencer::Next Sequencer::admit(Trial& trial) {

@@ -308,6 +308,7 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
   (judgement.verdict.outcome == Outcome::passed ? latest.passed : latest.refused) = batch.id;
   if (judgement.verdict.outcome == Outcome::passed) latest.passed_attempt = batch.attempt();
   latest.judged = {batch.attempt(), batch.id};
+  if (judgement.verdict.outcome != Outcome::skipped) change_turns_.leave(batch.stream);
   return judgement;
 }
 
@@ -407,6 +408,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   snapshots_.tick(elapsed);
   if (state_.newest_snapshot() > newest) backdating_.note_tree(root_of(options_.volume));
   long_writes_.tick(now_);
+  if (const auto date = backdating_.now()) change_turns_.sweep(date->time);
   lock_turns_.tick(now_);
   wall_turns_.tick(now_);
   tick_spanning();

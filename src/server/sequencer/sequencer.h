@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "server/sequencer/change_turns.h"
 #include "server/sequencer/counters.h"
 #include "server/sequencer/number_leases.h"
 #include "server/sequencer/orphans.h"
@@ -228,6 +229,7 @@ class Sequencer {
   // These are in judging.cc.
   Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement, Attempt& attempt);
   Result<Next> run(Trial& trial);
+  bool must_await_turn(Trial& trial);
   Next admit(Trial& trial);
   Result<Next> commit(Trial& trial);
   void give_verdict(Trial& trial);
@@ -274,6 +276,7 @@ class Sequencer {
                      std::bind_front(&Sequencer::send_end, this)};
   Timestamps timestamps_{state_, sessions_, read_leases_, options_.last > 0};
   LongWrites long_writes_{state_};
+  ChangeTurns change_turns_;
   LockTurns lock_turns_;
   // By uid, the TestLocks that have met a kept lock. Each is false until it has been answered.
   std::map<uint32_t, std::deque<std::function<bool()>>> deferred_tests_;

@@ -131,10 +131,13 @@ struct Batch {
   std::optional<Date> alive_at;
   // Its writes have returned to their program, before the client heard that the disks were full.
   bool has_returned = false;
+  // Its sender gives it a new `alive_at` each time. So it is deferred if it has been overtaken, and
+  // others must then let it pass: see server/sequencer/change_turns.h.
+  bool waits_for_turn = false;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
   AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold, expires,
-                     assumed_groups, doubted_groups, seen, alive_at, has_returned)
+                     assumed_groups, doubted_groups, seen, alive_at, has_returned, waits_for_turn)
 };
 
 inline Batch without_steps(const Batch& batch) {
@@ -146,7 +149,7 @@ inline Batch without_steps(const Batch& batch) {
           batch.hold,           batch.expires,
           batch.assumed_groups, batch.doubted_groups,
           batch.seen,           batch.alive_at,
-          batch.has_returned};
+          batch.has_returned,   batch.waits_for_turn};
 }
 
 // A step that the server would not accept.

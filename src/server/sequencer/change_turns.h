@@ -1,0 +1,46 @@
+// Lets a change with Batch::alive_at reach a file that others change more often than once a round
+// trip. Its date is always older than their last change, and without one it could land on a save
+// that was made after its sender's death.
+//
+// So such a batch joins a line for its files, and comes again with a new date. Batches that come
+// later and would change those files are deferred, as in long_writes.h, until it has its verdict or
+// would have expired. They get places too, so that they wait only for those before them, but keep
+// nobody else waiting. Nothing is stored.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <span>
+
+#include "wire/protocol/batch.h"
+
+namespace ahead::server {
+
+// Its times are those of a Date.
+class ChangeTurns {
+ public:
+  // Whether a batch that has been overtaken is to wait for its turn, and not to fail.
+  static bool may_wait(const Batch& batch, const Date& now);
+  // For such a batch. It does not lengthen a turn that the stream has already.
+  void line_up(const Batch& batch, std::span<const Ino> files, Time now);
+  // False if the batch must be deferred.
+  bool admit(StreamId stream, std::span<const Ino> files, Time now);
+  void leave(StreamId stream);
+  void sweep(Time now);
+
+ private:
+  struct Place {
+    uint64_t number = 0;
+    Time until = 0;
+    std::vector<Ino> files;  // that it keeps from later places
+  };
+
+  Place& place_of(StreamId stream, Time now);
+
+  uint64_t last_number_ = 0;
+  std::map<StreamId, Place> places_;
+  absl::flat_hash_map<Ino, std::map<uint64_t, Time>> lines_;  // each place's number and end
+};
+
+}  // namespace ahead::server

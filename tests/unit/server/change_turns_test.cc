@@ -1,0 +1,40 @@
+#include "server/sequencer/change_turns.h"
+
+#include <gtest/gtest.h>
+
+namespace ahead::server {
+namespace {
+
+constexpr StreamId kFar{1}, kFarther{2}, kNear{3}, kNearer{4};
+constexpr Ino kFile[] = {Ino{7}}, kOther[] = {Ino{8}};
+
+Batch overtaken(StreamId stream, Time expiry) {
+  return {.stream = stream, .expires = Expiry{{.time = expiry}}, .waits_for_turn = true};
+}
+
+TEST(ChangeTurns, AWriterWaitsOnlyForThoseWhoLinedUpBeforeIt) {
+  ChangeTurns turns;
+  turns.line_up(overtaken(kFar, 100), kFile, 1);
+  EXPECT_TRUE(turns.admit(kNear, kOther, 2));
+  EXPECT_FALSE(turns.admit(kNear, kFile, 2));
+  EXPECT_FALSE(turns.admit(kNearer, kFile, 2));
+  turns.line_up(overtaken(kFarther, 100), kFile, 3);
+  EXPECT_FALSE(turns.admit(kFarther, kFile, 4));
+  EXPECT_TRUE(turns.admit(kFar, kFile, 4));
+  turns.leave(kFar);
+  for (const StreamId stream : {kNearer, kFarther, kNear})
+    EXPECT_TRUE(turns.admit(stream, kFile, 5));
+}
+
+TEST(ChangeTurns, ATurnEndsWithItsFirstExpiryHoweverOftenItIsAskedFor) {
+  ChangeTurns turns;
+  turns.line_up(overtaken(kFar, 100), kFile, 1);
+  turns.line_up(overtaken(kFar, 200), kFile, 99);
+  EXPECT_FALSE(turns.admit(kNear, kFile, 100));
+  turns.line_up(overtaken(kFar, 300), kFile, 101);
+  EXPECT_TRUE(turns.admit(kNear, kFile, 102));
+  EXPECT_FALSE(ChangeTurns::may_wait(overtaken(kFar, INT64_MAX), {}));
+}
+
+}  // namespace
+}  // namespace ahead::server
