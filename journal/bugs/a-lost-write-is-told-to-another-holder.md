@@ -14,3 +14,5 @@ another holder is nearer in that line. A loss that is nobody's goes to the first
 **Cost.** A walk up `/proc` when another thread begins to write through a descriptor under a lock.
 
 **Test.** `test_of_two_holders_the_one_whose_write_was_lost_is_told_at_its_unlock`.
+
+**Wrong guesses.** We first took each parent from `/proc/PID/stat`. That waits for an `execve`, which may be waiting for the very page that is being written. `status` does not.

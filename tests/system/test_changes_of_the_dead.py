@@ -108,12 +108,13 @@ os.pwrite(file, b"newest", 0)"""
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("change", ["os.ftruncate(file, 1)", "os.pwrite(file, b'stale', 0)"])
 def test_a_change_of_a_busy_file_is_made_and_a_killed_clients_lands_on_no_later_save(lab, change):
-    """The client is killed just after it has sent its second change for the third time, the first two having been overtaken."""
+    """The client is killed just after it has sent a change for the third time, the first two having been overtaken."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("printf starts >result")
     program = script_file(lab, f"""import os
 file = os.open("result", os.O_WRONLY | os.O_SYNC)
-for _ in range(3): {change}, print(flush=True), input()""")
+for _ in range(2): {change}, print(flush=True), input()
+while True: {change}""")
     caller = office.start_plain(f"exec {PYTHON} {program}", stdin=subprocess.PIPE)
     caller.read_line(), office.link("--rtt=1s")
     colleague = centre.start_plain(f"exec {PYTHON} -c '{BUSY}'", stdin=subprocess.PIPE)

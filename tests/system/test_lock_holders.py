@@ -132,6 +132,20 @@ def test_the_lock_of_a_process_that_has_ended_is_free_though_its_stores_were_ref
     eventually(is_free, 25)
 
 
+EXECUTES = """import fcntl, mmap, os
+file = os.open("file", os.O_RDWR)
+fcntl.lockf(file, fcntl.LOCK_EX)
+memory = mmap.mmap(file, 3)
+memory[:] = b"new"
+os.execvp("true", ["true"])"""
+
+
+def test_a_holder_whose_stores_are_unsent_can_execute_another_program(lab):
+    """The daemon asks who its writer is, and parts of /proc wait for the `execve` that is waiting for the page."""
+    office = lab.client("office")
+    assert office.plain(f"printf old >file; {PYTHON} {script_file(lab, EXECUTES)}; cat file").output == "new"
+
+
 @pytest.mark.known_bug("known14", controls=["control"])
 @trigger("two mounts", "a job and a mount")
 def test_a_lock_on_a_folder_has_one_holder(lab, case):

@@ -98,7 +98,7 @@ bool add_open_files_of_all(OpenFiles& files, const std::function<bool(pid_t)>& i
 // What /proc shows of any thread.
 struct Origin {
   char state = 'X';
-  pid_t parent = 0, session = 0;
+  pid_t session = 0;
   uint64_t started = 0;  // in clock ticks
 };
 
@@ -109,13 +109,11 @@ Origin origin_of(pid_t thread) {
   if (name_end != std::string::npos) {
     std::sscanf(
         &(*line)[name_end],
-        ") %c %d %*d %d %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %" SCNu64,
-        &origin.state, &origin.parent, &origin.session, &origin.started);
+        ") %c %*d %*d %d %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %" SCNu64,
+        &origin.state, &origin.session, &origin.started);
   }
   return origin;
 }
-
-pid_t parent_of(pid_t process) { return origin_of(process).parent; }
 
 // The first number after that label in /proc/PID/status.
 std::optional<uint32_t> status_number(pid_t thread, std::string_view label) {
@@ -124,6 +122,9 @@ std::optional<uint32_t> status_number(pid_t thread, std::string_view label) {
   if (at == std::string::npos) return std::nullopt;
   return std::strtoul(&(*status)[at + label.size()], nullptr, 10);
 }
+
+// Not by `stat`, which waits for an execve, and so perhaps for the very request that is asking.
+pid_t parent_of(pid_t process) { return pid_t(status_number(process, "\nPPid:").value_or(0)); }
 
 // The kernel lists a FUSE mount here for as long as anything is open on it, even once unmounted.
 bool may_be_in_use(dev_t device) {
