@@ -7,7 +7,6 @@ from harness.stale import Stale
 from program_rig import program
 
 
-@pytest.mark.known_bug("stress7", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("flags", [pytest.param((), id="ahead"), pytest.param(("--wait",), id="control")])
 def test_a_long_symlink_may_be_followed_by_a_long_path(lab, flags):

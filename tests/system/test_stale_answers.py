@@ -17,7 +17,6 @@ while os.pread(file, 4, 0) != b"done" and time.monotonic() < end: time.sleep(0.1
 print(os.pread(file, 4, 0).decode())"""
 
 
-@pytest.mark.known_bug("vfs7", controls=["control"])
 @pytest.mark.parametrize("case", ["mode 711", "a restart", "control"])
 def test_a_job_that_polls_an_open_file_sees_a_colleagues_save(lab, case):
     """P39, P45, P104, P15: a reader that stays open sees a colleague's save, within about a second on the mount and with
@@ -49,7 +48,6 @@ else:
     print(any(name.startswith(b"..") and (ino == here or sys.argv[1] == "removed") for ino, name in entries))"""
 
 
-@pytest.mark.known_bug("vfs8", controls=["control"])
 @pytest.mark.parametrize("case", ["dot", "moved", "removed", "control"])
 def test_what_a_job_says_of_a_folder_is_guessed(lab, case):
     """P1, P38, P90, P104: three answers come from a stale cache with no guess behind them, and are shown.

@@ -75,6 +75,7 @@ struct Descriptor {
   Ino folder{};              // where it was found
   uint32_t snapshot_id = 0;  // see vfs/snapshots.h
   ValidatedVersion validated;
+  Time validated_until = 0;  // for reads, from the first on
 };
 
 // For one that the runtime has opened: see spare_descriptors.h.

@@ -127,11 +127,21 @@ class PipeOps final : public OwnOps {
   static bool is_fifo(int fd) { return own_pipe(fd)->kind == Pipe::Kind::fifo; }
 };
 
+// The cache may never hear of a colleague's change, so a file in use is guessed anew now and then.
+// An answer that the server has given expires by itself.
+void expire_validation(Descriptor& file) {
+  const Time now = read_clock(CLOCK_MONOTONIC_COARSE);
+  if (now < file.validated_until || file.validated.asked_at != 0) return;
+  if (std::exchange(file.validated_until, now + kOpenFileRefreshSeconds * kSecond) != 0)
+    file.validated = {};
+}
+
 // A file that some process has mapped through the mount is read and written through it by all.
 class ShareOps final : public SeekableOps {
  public:
   long load(int fd, std::span<char> bytes, uint64_t offset) const override {
     Descriptor& file = descriptor(fd);
+    expire_validation(file);
     if (!job().overlay.is_paged(file.ino))
       return read_share(file.ino, file.validated, bytes, offset);
     return outlast_outage(file.ino, [&] {

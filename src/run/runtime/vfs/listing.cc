@@ -262,7 +262,9 @@ long list_folder(Ino folder, bool afresh, std::span<const FolderEntry>& entries)
     const bool contended = must_ask(key_of(folder, Aspect::content));
     if (contended) AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::listing, .ino = folder}));
     Inode inode;
-    AHEAD_PASS(read_unguessed(folder, inode));
+    AHEAD_PASS(read_and_guess(folder, Aspect::access, inode));
+    if (inode.links == 0) return -ENOENT;
+    if (!is_volume_root(folder)) AHEAD_PASS(guess_parent(folder, inode.parent));
     AHEAD_PASS(retry_until_ready([&] { return try_to_list(folder, inode.parent, contended); }));
     AHEAD_PASS(finish_listing(folder));
   }

@@ -1,5 +1,6 @@
 #include "run/runtime/vfs/walk.h"
 
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include "run/runtime/vfs/content.h"
@@ -11,6 +12,10 @@
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
+
+Walk::~Walk() {
+  if (put_off_) sys(SYS_munmap, put_off_, kMaxSymlinks * sizeof *put_off_);
+}
 
 long Walk::start_at(int base) {
   base_ = base;
@@ -41,6 +46,7 @@ long Walk::run(int base, std::string_view path) {
     } else {
       result = rest_.starts_with("/proc/") ? in_proc() : on_disk();
     }
+    if (result == 0 && put_off_count_ > 0) result = take_up_rest();
   }
   if (result < 0 || !slash) return result;
   target_.ends_in_slash = true;
@@ -65,7 +71,31 @@ long Walk::go_on(std::initializer_list<std::string_view> parts) {
   AHEAD_PASS(check_share_link(target_, rest_.find_first_not_of('/') == rest_.npos));
   Path text;
   AHEAD_PASS(read_symlink(link, text));
+  if (text.length + rest_.size() >= kMaxPath) AHEAD_PASS(put_off_rest());
   return go_on({text.text(), rest_});
+}
+
+long Walk::put_off_rest() {
+  if (!put_off_) {
+    const long memory = sys(SYS_mmap, 0, kMaxSymlinks * sizeof *put_off_, PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    AHEAD_PASS(memory);
+    put_off_ = reinterpret_cast<PutOff*>(memory);
+  }
+  PutOff& later = put_off_[put_off_count_++];
+  later.follow = std::exchange(follow_, true);
+  later.creates = std::exchange(creates_, false);
+  return later.rest.assign(std::exchange(rest_, "")) ? 0 : -ENAMETOOLONG;
+}
+
+long Walk::take_up_rest() {
+  if (!target_.present) return -ENOENT;
+  if (!target_.is_folder()) return -ENOTDIR;
+  const PutOff& later = put_off_[--put_off_count_];
+  follow_ = later.follow, creates_ = later.creates;
+  if (!target_.in_share) return -ENAMETOOLONG;  // the kernel would have to be given the whole
+  folder_ = target_.inode.ino;
+  return go_on({".", later.rest.text()});
 }
 
 long Walk::require_search(Inode& folder) {
@@ -86,6 +116,10 @@ long Walk::look_up(Ino folder, std::string_view name) {
     const std::string_view path(name.data(), rest_.data() + rest_.size());
     AHEAD_PASS(look_up_and_guess(folder, name, path, found));
     thread().is_worth_a_new_walk = true;
+  } else if (rest_.find_first_not_of('/') == rest_.npos) {
+    // No guess about a name in the folder follows, which would cover the right to search it.
+    AHEAD_PASS(read_and_guess(folder, Aspect::access, target_.inode));
+    if (!job().settings.user.may(X_OK, target_.inode)) return -EACCES;
   }
   target_.folder = folder;
   target_.name = name;

@@ -10,11 +10,18 @@ class Walk {
  public:
   Walk(Target& target, Follow follow)
       : target_(target), follow_(follow != Follow::no), creates_(follow == Follow::to_create) {}
+  Walk(const Walk&) = delete;
+  ~Walk();
 
   long run(int base, std::string_view path);
 
  private:
   static constexpr long kGoOn = 1;
+  // What follows a symlink, if it does not fit into one Path with that link's target.
+  struct PutOff {
+    Path rest;
+    bool follow, creates;
+  };
 
   // walk.cc
   long in_share();
@@ -22,6 +29,8 @@ class Walk {
   long look_up(Ino folder, std::string_view name);
   long arrive_at(Ino ino);
   long follow_link(const Inode& link);
+  long put_off_rest();
+  long take_up_rest();
   // Goes on with these parts joined, which may lie in the current path.
   long go_on(std::initializer_list<std::string_view> parts);
   long start_at(int base);
@@ -46,13 +55,15 @@ class Walk {
 
   Target& target_;
   bool follow_;
-  const bool creates_;
+  bool creates_;
   std::string_view rest_;
   Ino folder_{};  // where a relative path starts: this folder of the share, or else `base_`
   int base_ = AT_FDCWD;
   int links_ = 0;
   int turns_ = 0;
   int buffer_ = 0;
+  PutOff* put_off_ = nullptr;  // too large for the stack
+  int put_off_count_ = 0;
 };
 
 }  // namespace ahead::run
