@@ -67,7 +67,6 @@ print(hashlib.md5(mmap.mmap(file, 0, mmap.MAP_PRIVATE) if {case == "mapping"} el
     assert job.finish(None).output == expected + "\n", (job.status, job.errors)
 
 
-@pytest.mark.known_bug("mnt22", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("has_half", [pytest.param(True, id="half cached long ago"), pytest.param(False, id="control")])
 def test_warm_leaves_a_tree_that_fits_wholly_cached(lab, has_half):

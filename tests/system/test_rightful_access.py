@@ -15,7 +15,6 @@ from test_shared_host import Login
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
 
 
-@pytest.mark.known_bug("rights11", controls=["control"])
 @needs_root
 @UNLISTED_OR_NOT
 def test_a_user_reads_their_own_file_in_a_snapshot_after_moving_it_to_a_new_home(lab, root, mode):  # noqa: F811
@@ -31,7 +30,6 @@ def test_a_user_reads_their_own_file_in_a_snapshot_after_moving_it_to_a_new_home
     assert ann.plain("mv old/ann/file home/ann; cat home/ann/file .snapshot/then/old/ann/file").output == "mine\nmine\n"
 
 
-@pytest.mark.known_bug("rights14", controls=["control"])
 @needs_root
 @pytest.mark.lab(settings=['directory_refresh = "400ms"'])
 @pytest.mark.parametrize("was_there", [False, True], ids=["first_call", "control"])
@@ -54,7 +52,6 @@ def test_a_user_of_a_shared_host_waits_for_a_directory_that_hangs(lab, directory
     assert reader.finish(timeout=60).output == "plans\n"
 
 
-@pytest.mark.known_bug("rights15", controls=["control"])
 @needs_root
 @pytest.mark.parametrize("before", ["ls -l", "ls"], ids=["met", "control"])
 def test_renewed_credentials_open_a_volume_to_every_user_of_a_shared_host(lab, root, before):  # noqa: F811
@@ -75,7 +72,6 @@ def test_renewed_credentials_open_a_volume_to_every_user_of_a_shared_host(lab, r
     eventually(lambda: Login(host, 4201).plain("cat further/file", status=None).output == "text\n", seconds=25)
 
 
-@pytest.mark.known_bug("rights16", controls=["control-start_plain", "control-start"])
 @needs_root
 @pytest.mark.parametrize("start", ["start_plain", "start"])
 @pytest.mark.parametrize("mode", ["600", "644"], ids=["unreadable", "control"])
@@ -102,7 +98,6 @@ def clock_link(lab, part):
     return set_off
 
 
-@pytest.mark.known_bug("deps2", controls=["control"])
 @pytest.mark.unsanitized
 @pytest.mark.lab(seconds=80)
 @pytest.mark.parametrize("wrong", ["ann", "server-1", "control"])

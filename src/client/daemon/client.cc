@@ -261,6 +261,11 @@ class Daemon final : public Client {
     });
   }
 
+  Result<std::vector<Ino>> refresh(std::vector<Ino> inos) override {
+    return call<Result<std::vector<Ino>>>(
+        [&](auto done) { engine_.refresh(std::move(inos), done); });
+  }
+
   Result<size_t> read(const Inode& file, uint64_t offset, std::span<char> buffer) override {
     buffer = buffer.first(std::min(buffer.size(), file.size - std::min(offset, file.size)));
     for (size_t done = 0; done < buffer.size(); done += kMinCacheBytes / 4) {
@@ -302,6 +307,12 @@ class Daemon final : public Client {
     auto reply = ask(FetchXattrs{ino});
     AHEAD_TRY(reply);
     return std::move(reply->xattrs);
+  }
+
+  Result<std::vector<std::string>> xattr_names(Ino ino) override {
+    auto reply = ask(FetchXattrs{.ino = ino, .only_names = true});
+    AHEAD_TRY(reply);
+    return std::move(reply->xattr_names);
   }
 
   Result<std::optional<HeldLock>> test_lock(StreamId stream, const Mutation& lock) override {

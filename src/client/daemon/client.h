@@ -125,6 +125,9 @@ class Client {
   // Returns once the cache holds what is wanted; `want.id` is unused. Eviction may take it away
   // again, so look, want, and look again in a loop. Errors are those of Supplied.
   virtual Status want(Want want) = 0;
+  // Makes up for lost hints about these inodes, which are of one volume. Returns those that are
+  // gone or out of reach. It takes no lease, and gives EAGAIN at once in a known outage.
+  virtual Result<std::vector<Ino>> refresh(std::vector<Ino> inos) = 0;
 
   // Reads the version of the file that `file` describes, fetching and reading ahead as needed.
   // Short only at the end of the file. ESTALE if the file has changed and those bytes are gone;
@@ -138,8 +141,10 @@ class Client {
   // One of its access lists, as of that inode or later. Empty if it has none.
   virtual Result<std::string> access_list(const Inode& inode, ListKind kind) = 0;
 
-  // These three always ask the server. xattrs() gives what Verb::set_xattrs last stored.
+  // These four always ask the server. xattrs() gives what Verb::set_xattrs last stored.
   virtual Result<std::string> xattrs(Ino ino) = 0;
+  // For a user whom that refuses. Servers before version 12 refuse this too.
+  virtual Result<std::vector<std::string>> xattr_names(Ino ino) = 0;
   // A lock that stands in the way of `lock`, a Verb::lock, were `stream` to ask for it.
   virtual Result<std::optional<HeldLock>> test_lock(StreamId stream, const Mutation& lock) = 0;
   virtual Result<Space> space(Ino in) = 0;

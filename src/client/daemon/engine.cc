@@ -145,6 +145,20 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
   demand_fetcher_.want(std::move(want), one_done);
 }
 
+// What is out of reach stays in the cache, from which a running program may still take its pages.
+void Engine::refresh(std::vector<Ino> inos, std::function<void(Result<std::vector<Ino>>)> done) {
+  const Link& link = router_.link(volume_of(inos.at(0)));
+  if (!link.is_connected() || !link.trouble().empty()) return done(Error{EAGAIN});
+  router_.ask(FetchInodes{std::move(inos)}, Lane::urgent,
+              [this, done = std::move(done), gone = std::vector<Ino>()](Reply reply) mutable {
+                std::ranges::copy(std::exchange(reply.facts.gone, {}), std::back_inserter(gone));
+                cache_filler_.take_hint(reply.facts);
+                if (reply.more) return;
+                if (reply.error && reply.error != ESTALE) return done(Error{reply.error});
+                done(std::move(gone));
+              });
+}
+
 std::vector<SignedHandle> Engine::handles_for(Ino ino) const {
   std::vector<SignedHandle> handles = cache_.index().handles_for(ino);
   earlier_writes_.add_handles_for(ino, handles);

@@ -39,6 +39,8 @@ class Engine {
               LeaseReader writer = LeaseReader::mount);
   // Gets what a waiting program wants into the cache.
   void want(Want want, DemandFetcher::Done done, StreamId job = {});
+  // See Client::refresh.
+  void refresh(std::vector<Ino> inos, std::function<void(Result<std::vector<Ino>>)> done);
   // Numbers for inodes and streams. `count` is far below kLeaseInos.
   void take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done);
   void hold(Ino ino);

@@ -3,6 +3,7 @@
 #include <system_error>
 
 #include "base/units.h"
+#include "fs/blocks.h"
 
 namespace ahead::client {
 namespace {
@@ -72,7 +73,10 @@ void Warmer::survey() {
     if (!inode->is_file() || inode->content == kHiddenContent) continue;
     progress_.files++;
     progress_.bytes += inode->size;
-    if (inode->size <= kPrefetchedFileBytes) {
+    // What is cached must not be evicted for the rest. Nor does a root show that its blocks are.
+    const auto root = fetcher_.cache().view().find_chunk(inode->content);
+    if (root) fetcher_.cache().segments().touch(root->segment);
+    if (inode->size <= (root ? kBlockBytes : kPrefetchedFileBytes)) {
       if (!fetcher_.lacks(inode->ino, inode->content)) continue;
       small_.push_back(inode->ino);
     } else {

@@ -52,15 +52,24 @@ Status get_one(Request& request, fuse_ino_t node, const char* name, size_t room)
   return reply_value(request, found->value, room);
 }
 
+Result<std::vector<std::string>> fetch_names(Share& share, const Result<Inode>& inode) {
+  const Result<Xattrs> all = fetch_all(share, inode);
+  if (inode && !all && all.error().code == EACCES) return share.client().xattr_names(inode->ino);
+  AHEAD_TRY(all);
+  std::vector<std::string> names;
+  for (const Xattr& xattr : *all) names.push_back(xattr.name);
+  return names;
+}
+
 Status list_all(Request& request, fuse_ino_t node, size_t room) {
   const Result<Inode> inode = request.walk().confirmed(ino_of(node));
-  const auto all = fetch_all(request.mount.share, inode);
+  const auto all = fetch_names(request.mount.share, inode);
   AHEAD_TRY(all);
   std::string names;
   for (const ListKind kind : kListKinds) {
     if (inode->has_list(kind)) names.append(xattr_of(kind)).push_back('\0');
   }
-  for (const Xattr& xattr : *all) names.append(xattr.name).push_back('\0');
+  for (const std::string& name : *all) names.append(name).push_back('\0');
   return reply_value(request, names, room);
 }
 

@@ -135,10 +135,27 @@ void Link::measure_round_trip() {
 }
 
 void Link::stop(Error why) {
+  may_knock_at_.reset();
   if (std::exchange(stopped_, true)) return;
   for (Line& line : lines_) close(line);
   give_up(std::move(why));
   set_trouble(failure_.message);
+}
+
+// A client that is starting gives up. Otherwise new credentials may come, or a clock be set right.
+void Link::turn_away(std::string why) {
+  if (stopped_) return;
+  stop({EACCES, std::move(why)});
+  if (!options_.is_first) may_knock_at_ = Clock::now() + kAfterRefusal;
+}
+
+void Link::knock_again() {
+  may_knock_at_.reset();
+  stopped_ = false;
+  failure_ = {};
+  last_contact_ = Clock::now();
+  for (Server& server : servers_) server = {server.address};
+  set_trouble("");
 }
 
 std::string Link::sequencer() const { return current_ ? current_->server->address : ""; }
@@ -356,7 +373,7 @@ void Link::on_refusal(Line& line, const Refusal& refusal) {
   if (refusal.final) return stop({EIO, line.server->address + ": " + refusal.reason});
   // That goes by the certificate alone, so a server that is down would say the same.
   if (refusal.is_barred && epoch_ == 0)
-    return stop({EACCES, line.server->address + ": " + refusal.reason});
+    return turn_away(line.server->address + ": " + refusal.reason);
   // A client that has work in hand waits for the directory to come back. One that is starting must
   // not hang a user whom it never knew, such as a shared host's own service accounts.
   if (refusal.is_unknown_user && options_.is_first && epoch_ == 0) {
@@ -383,7 +400,7 @@ void Link::on_close(Line& line, const Error& why) {
   closed_received_ += line.connection->bytes_received();
   lines_.remove_if([&](const Line& other) { return &other == &line; });
   if (is_shut_out() && epoch_ == 0) {
-    stop({EACCES, server.address + ": " + server.problem});
+    turn_away(server.address + ": " + server.problem);
   }
 }
 

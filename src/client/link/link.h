@@ -149,6 +149,8 @@ class Link {
   void on_refusal(Line& line, const Refusal& refusal);
   void on_close(Line& line, const Error& why);
   bool is_shut_out() const;
+  void turn_away(std::string why);
+  void knock_again();
   void note_hint(const std::string& address);
   void note_elsewhere(Line& line, const Pong& pong, bool is_news);
   std::vector<std::string> addresses_for_reading() const;
@@ -190,7 +192,9 @@ class Link {
   Clock::time_point awaited_since_;  // the last answer, or when the session began to wait
   Clock::time_point last_contact_;   // with a sequencer
   Clock::duration idle_ping_{};      // how often the sequencer must hear from us
-  std::string hint_;                 // where others say that the sequencer is
+  // From when new work undoes a stop for want of rights.
+  std::optional<Clock::time_point> may_knock_at_;
+  std::string hint_;  // where others say that the sequencer is
   Clock::time_point hinted_since_;
   Clock::time_point sent_on_at_;  // by a server that does not hold the volume
   bool may_have_moved_ = false;

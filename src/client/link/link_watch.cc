@@ -50,6 +50,7 @@ void Link::tick_in(Clock::duration delay) {
 }
 
 void Link::tick() {
+  if (may_knock_at_ && Clock::now() >= *may_knock_at_ && session_.waiting()) knock_again();
   if (stopped_) {
     session_.give_up(failure_);
     if (session_.waiting()) tick_in(0s);

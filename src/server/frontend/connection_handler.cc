@@ -178,7 +178,7 @@ void ConnectionHandler::on_identity(const Result<Identity>& user) {
   if (!user) {
     audit(*connection_, AuditEvent::refusal, "was cut off: ", user.error().message);
     send(encode(ToClient{Refusal{.reason = user.error().message,
-                                 .is_unknown_user = true,
+                                 .is_unknown_user = user.error().code != ETIMEDOUT,
                                  .is_barred = !may_use(peer(), services_.config.volume)}}));
     return connection_->finish();
   }

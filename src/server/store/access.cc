@@ -147,7 +147,7 @@ bool Reach::fails_today(Inode then) {
 }
 
 // Whether the user can get to `folder` now, and through it to `child`. If it cannot be listed, the
-// child's name is a secret, which the snapshot tells only as long as it has not changed.
+// child's name is a secret. The user must have given it, or the snapshot must show it unchanged.
 bool Reach::is_open_today(SnapshotSlot slot, Ino folder, Ino child, Version named_at) {
   absl::InlinedVector<Ino, 16> climbed;
   bool is_open = false;
@@ -156,7 +156,7 @@ bool Reach::is_open_today(SnapshotSlot slot, Ino folder, Ino child, Version name
     const Ino parent = row->inode.parent;
     const Version child_named_at = std::exchange(named_at, row->named_at);
     if (passage == Passage::closed) break;
-    if (passage == Passage::search_only) {
+    if (passage == Passage::search_only && !knows_name(child, child_named_at)) {
       const InodeRow* const then = rows_(in_slot(slot, child));
       if (!then || then->named_at_in(in_slot(slot, folder)) != child_named_at) break;
     }

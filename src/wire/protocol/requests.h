@@ -114,8 +114,10 @@ struct FetchContent {
 // Answered with the inode and Reply::xattrs.
 struct FetchXattrs {
   Ino ino{};
+  bool only_names = false;  // as Reply::xattr_names, which takes no right to read
 
   AHEAD_FIELDS(ino)
+  AHEAD_ADDED_FIELDS(only_names)
 };
 
 // Only for a gateway, which must make sense of an NFS handle before it learns who has sent it.
@@ -311,11 +313,12 @@ struct Reply {
   uint64_t applied = 0;             // the id of the stream's last batch that changed anything
   std::optional<Inode> outline;
   bool is_difference = false;  // see FetchBackup
+  std::vector<std::string> xattr_names;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
   AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions,
-                     point, awaits_revocations, applied, outline, is_difference)
+                     point, awaits_revocations, applied, outline, is_difference, xattr_names)
 };
 
 }  // namespace ahead::inline wire

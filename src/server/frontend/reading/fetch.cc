@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "fs/blocks.h"
 #include "wire/content/bundle.h"
+#include "wire/protocol/xattrs.h"
 
 namespace ahead::server {
 namespace {
@@ -104,8 +105,13 @@ void Fetch::begin(const FetchXattrs& question) {
   const auto row = open(question.ino);
   if (!row) return;
   const bool allowed = user_.owns(row->inode) || may(user_, R_OK, *row);
-  if (!allowed) return refuse(EACCES);
-  if (auto xattrs = state_.get(xattrs_key(question.ino))) reply_.xattrs = std::move(xattrs->bytes);
+  if (!allowed && !question.only_names) return refuse(EACCES);
+  auto xattrs = state_.get(xattrs_key(question.ino));
+  if (!xattrs) return;
+  if (!question.only_names) return void(reply_.xattrs = std::move(xattrs->bytes));
+  const Result<Xattrs> all = decode_xattrs(xattrs->bytes);
+  if (!all) return refuse(all.error().code);
+  for (const Xattr& xattr : *all) reply_.xattr_names.push_back(xattr.name);
 }
 
 void Fetch::begin(const FetchOutline& question) {
