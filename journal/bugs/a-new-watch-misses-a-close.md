@@ -3,16 +3,19 @@
 Bug: remnt6
 Found by: a tester of the fixes to the mount and to shared hosts
 
-**How it showed.** A colleague wrote a file and kept it open. A watch was set on its folder, and the colleague closed the file at once. The watcher never heard
-of that. It did if the close came three seconds later.
+**How it showed.** A colleague wrote a file and kept it open. A watch was set on its folder, and the colleague closed the file at once. The watcher
+never heard of that. It did if the close came three seconds later.
 
-**Cause.** Read, not confirmed. For its first two seconds, `Watchers::pass_on` drops every close of a file that the watch has not heard being written, in case
-the close is from before the watch.
+**Cause.** For its first two seconds, a watch dropped every close of a file that it had not heard being written, in case the close was from before the
+watch.
 
-**Fix.** None yet. Send the time of the close with its news, and compare that with the watch's. Or pass such closes on: the file is complete, so one too many is
-harmless.
+**Fix.** The news has the time of the close, and is passed on if that is later than the watch.
 
-**Test.** `test_a_new_watch_hears_the_close_of_a_file_that_was_written_before`, in
-`tests/system/test_closes_that_watchers_miss.py`.
+**What was weighed.** To pass on all such closes is simpler, but then a watch that is set just after a save hears of it.
 
-**Wrong guesses.** None.
+**What remains.** The two times are those of two clients, each corrected to the share's clock within half its round trip. A close that soon after the
+watch can still be dropped.
+
+**Cost.** A field in `ClosedFile`, within version 12.
+
+**Test.** `test_a_new_watch_hears_the_close_of_a_file_that_was_written_before`.

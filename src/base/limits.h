@@ -61,6 +61,8 @@ inline constexpr size_t kMaxUnsavedBytesOverBudget = 8 * kMiB;
 // Of one user of a shared host: see client/fuse/user_pages.h.
 inline constexpr size_t kCopiedPageBytesOfUser = 32 * kMiB;
 inline constexpr int kOpenFileRefreshSeconds = 1;  // a file in use is checked at least this often
+// Of one volume: see client/fuse/volume_watches.h. More news than that counts as a gap.
+inline constexpr size_t kWatchedInodesPerSecond = 200, kMaxNewsForWatchers = 100'000;
 // See client/fuse/request_queue.h. A user has the first for each kind of request, while the mount
 // has fewer than the second in all. They can always have the third for each kind and volume.
 inline constexpr size_t kMountThreadsOfUser = 512, kMaxMountThreads = 4096, kSureMountThreads = 4;

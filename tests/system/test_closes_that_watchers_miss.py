@@ -59,7 +59,6 @@ def test_a_jobs_close_is_heard_though_its_daemon_was_restarted_since_its_last_wr
     await_line(watcher, "CLOSE_WRITE,CLOSE file")
 
 
-@pytest.mark.known_bug("remnt6", controls=("control",), race=True)
 @pytest.mark.parametrize("age", [pytest.param(0, id="new watch"), pytest.param(3, id="control")])
 def test_a_new_watch_hears_the_close_of_a_file_that_was_written_before(lab, age):
     office, branch = lab.client("office"), lab.client("branch")
@@ -69,3 +68,12 @@ def test_a_new_watch_hears_the_close_of_a_file_that_was_written_before(lab, age)
     watcher = start_watcher(office)
     time.sleep(age), writer.tell(), writer.finish()
     await_line(watcher, "CLOSE_WRITE,CLOSE file")
+
+
+def test_the_close_of_an_executable_file_is_heard(lab):
+    office, branch = lab.client("office"), lab.client("branch")
+    office.plain("mkdir inbox")
+    watcher = start_watcher(office)
+    branch.plain("cp /bin/true inbox/tool")
+    await_line(watcher, "CLOSE_WRITE,CLOSE tool")
+    office.plain("inbox/tool")

@@ -46,7 +46,6 @@ def test_a_watcher_hears_that_a_file_is_closed_only_when_it_is(lab, writer):
     assert 30_000_000 in [copy.stat().st_size for copy in (source, taken, office.mount / "inbox/big") if copy.exists()]
 
 
-@pytest.mark.known_bug("stress1", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("folders", [pytest.param(101_000, id="many"), pytest.param(20_000, id="control")])
 def test_a_watch_still_hears_after_its_client_has_walked_a_large_tree(lab, folders):
@@ -92,7 +91,6 @@ def test_a_watch_still_hears_after_its_client_has_walked_a_large_tree(lab, folde
     eventually(lambda: {"after", "overflow"} & set(heard.read_text().split()), 20)
 
 
-@pytest.mark.known_bug("mnt16", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("is_watched", [pytest.param(True, id="watched"), pytest.param(False, id="control")])
 def test_a_watch_on_its_folder_does_not_crash_a_running_program_that_a_colleague_overwrites(lab, is_watched):
@@ -114,7 +112,6 @@ def test_a_watch_on_its_folder_does_not_crash_a_running_program_that_a_colleague
     assert program.finish(None).status == 0
 
 
-@pytest.mark.known_bug("mnt5", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("is_watched", [pytest.param(True, id="watched"), pytest.param(False, id="control")])
 def test_getcwd_works_in_a_colleagues_new_folder_whose_parent_is_watched(lab, is_watched):
@@ -147,7 +144,6 @@ def test_getcwd_works_in_a_colleagues_new_folder_whose_parent_is_watched(lab, is
     assert job.finish().output == "0\n"
 
 
-@pytest.mark.known_bug("mnt3", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("copy", [pytest.param("cp -al", id="hard links"), pytest.param("cp -a", id="control")])
 def test_a_watch_hears_a_write_to_a_file_that_has_another_name(lab, copy):
@@ -166,7 +162,6 @@ def test_a_watch_hears_a_write_to_a_file_that_has_another_name(lab, copy):
     assert within(5, lambda: "MODIFY top.v" in watch.heard()), watch.heard()
 
 
-@pytest.mark.known_bug("mnt4", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("case", [*CHANGES, "control"])
 def test_a_watch_hears_that_its_file_went_while_the_servers_were_away(lab, case):
@@ -195,7 +190,6 @@ UNHEARD = {
 }
 
 
-@pytest.mark.known_bug("mnt11", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("case", UNHEARD)
 def test_a_watch_hears_each_change_in_the_table_of_watchers(lab, case):
@@ -214,7 +208,6 @@ def test_a_watch_hears_each_change_in_the_table_of_watchers(lab, case):
     assert within(10, lambda: events & set(watch.heard())), watch.heard()
 
 
-@pytest.mark.known_bug("known12", controls=["control"])
 @trigger("on the mount", "in a job")
 def test_a_watch_on_a_read_only_mount_hears_or_is_refused(lab, case):
     """P195, which excepts only shared hosts. The daemon mimes each change on its own mount, which `ro` forbids, and a job is

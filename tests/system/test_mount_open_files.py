@@ -109,7 +109,6 @@ def test_a_descriptor_that_reads_and_writes_sees_a_change_made_while_the_servers
         os.close(file)
 
 
-@pytest.mark.known_bug("mnt2", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("how", ["moved", "server restarted", "control"])
 def test_a_mapping_that_stays_open_shows_a_colleagues_change(lab, how):

@@ -91,7 +91,6 @@ def look_after(event, mine, colleague, path):
     healer.start(), os.stat(mine.mount / path), healer.join()
 
 
-@pytest.mark.known_bug("libs1", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a tmpfs")
 @pytest.mark.parametrize("event", ["chmod", "control"])
@@ -112,7 +111,6 @@ def test_a_mount_on_a_folder_of_the_share_stays(lab, event):
     assert os.listdir(f"/proc/{holder.process.pid}/root{build}") == ["object"]
 
 
-@pytest.mark.known_bug("libs1", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("event", ["chmod", "control"])
 def test_a_running_program_is_not_called_deleted(lab, event):
@@ -128,7 +126,6 @@ def test_a_running_program_is_not_called_deleted(lab, event):
     assert own_file() == str(mine.mount / "project/top/tool")
 
 
-@pytest.mark.known_bug("libs1", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("event", ["chmod", "control"])
 def test_getcwd_does_not_fail_meanwhile(lab, event):
@@ -146,7 +143,6 @@ def test_getcwd_does_not_fail_meanwhile(lab, event):
     assert asker.finish().output == "0"
 
 
-@pytest.mark.known_bug("libs5", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a tmpfs")
 @pytest.mark.parametrize("folder", ["mounted_on", "control"])

@@ -6,7 +6,6 @@ from controls import trigger
 from test_shared_host import ALICE, BOB, EVE, Login
 
 
-@pytest.mark.known_bug("known16", controls=["control"])
 @trigger("a look at the file")
 def test_another_user_of_a_shared_host_unmounts_nothing_of_mine(lab, case):
     """P95: "cannot spoil another's answers". Each user has a node of their own for a file, and the kernel has one name. So
@@ -35,3 +34,22 @@ def test_a_fifo_that_others_may_only_write_joins_them_to_its_owner_or_refuses_th
     reader = alice.start("timeout 8 cat requests")
     writer = bob.plain("timeout 5 bash -c 'echo word >requests'", None)
     assert writer.status == 1 or reader.finish(None).output == "word\n"
+
+
+def hidden_file_after(lab, use):
+    """What Alice's sandbox finds under a name that it has covered, once Bob has used that name."""
+    lab.client("centre", user="0:0").plain("echo real >config; chmod 666 config")
+    host = lab.shared_host("farm")
+    script = "mount --bind /dev/null config; echo; read; cat config"
+    sandbox = Login(host, ALICE).start(script, "unshare", "-rm", stdin=subprocess.PIPE)
+    sandbox.read_line(), Login(host, BOB).plain(use), sandbox.tell()
+    return sandbox.finish().output
+
+
+def test_a_file_stays_covered_while_another_user_reads_it(lab):
+    assert hidden_file_after(lab, "grep real config") == ""
+
+
+@pytest.mark.known_bug("known16")
+def test_a_file_stays_covered_while_another_user_writes_it(lab):
+    assert hidden_file_after(lab, "echo more >>config") == ""

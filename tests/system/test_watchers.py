@@ -62,7 +62,7 @@ def test_a_watch_on_the_root_or_on_a_file_hears_too(lab):
 
 def test_a_watcher_hears_what_it_missed_while_the_servers_were_away(lab):
     farm, office = lab.client("farm"), lab.client("office")
-    farm.plain("mkdir rtl; cd rtl; touch edited removed same")
+    office.plain("mkdir rtl; cd rtl; touch edited removed same")
     watch = Watch(office.start_plain, "rtl")
     office.plain("ls -l rtl"), office.link("--cut")
     farm.plain("echo >>edited; rm removed; mkdir made", cwd="rtl")

@@ -343,7 +343,6 @@ def test_stores_to_a_group_that_is_down_stop_no_other_volume(lab, pages):
     assert statuses == dict.fromkeys(statuses, 0)
 
 
-@pytest.mark.known_bug("mnt10", controls=["control"])
 @pytest.mark.lab(leases=True, servers=2, groups=2)
 @pytest.mark.parametrize("is_down", [pytest.param(True, id="group 2 down"), pytest.param(False, id="control")])
 def test_a_group_that_is_down_silences_no_watch_in_another_volume(lab, is_down):

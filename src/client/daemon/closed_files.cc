@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
@@ -26,7 +27,7 @@ void ClosedFiles::remove_writer(Ino file) {
   if (--files_.at(file).writers > 0) return;
   const File closed = files_.extract(file).mapped();
   if (!closed.saved) return;
-  untold_[closed.is_by_job].push_back({file, *closed.saved});
+  untold_[closed.is_by_job].push_back({file, *closed.saved, {}, wall_time().count()});
   if (untold_[0].size() + untold_[1].size() > 1) return;
   timer_.expires_after(kTimeToGather);
   timer_.async_wait([this](std::error_code cancelled) {

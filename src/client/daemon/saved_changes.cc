@@ -11,19 +11,6 @@ namespace {
 
 using Kind = SavedChange::Kind;
 
-void join_renames(std::vector<SavedChange>& changes) {
-  absl::flat_hash_map<std::pair<Ino, Ino>, SavedChange*> arrivals;
-  for (SavedChange& change : changes) {
-    if (change.ino != Ino::none) arrivals[{change.folder, change.ino}] = &change;
-  }
-  for (SavedChange& change : changes) {
-    if (change.ino != Ino::none || !change.before) continue;
-    if (const auto arrival = arrivals.extract(std::pair(change.folder, *change.before)))
-      arrival.mapped()->former_name = std::exchange(change.name, {});
-  }
-  std::erase_if(changes, [](const SavedChange& change) { return change.name.empty(); });
-}
-
 std::vector<SavedChange> changed_names(const Index& index, const Facts& facts,
                                        std::span<const Inode> inodes) {
   absl::flat_hash_set<Ino> removed(facts.gone.begin(), facts.gone.end());
@@ -46,7 +33,8 @@ std::vector<SavedChange> changed_names(const Index& index, const Facts& facts,
                          .name = name,
                          .before = before,
                          .was_folder = old && old->is_folder(),
-                         .was_last_name = before && removed.contains(*before)});
+                         .was_last_name = before && removed.contains(*before),
+                         .names_version = names.version});
     }
   }
   join_renames(changes);
@@ -54,6 +42,19 @@ std::vector<SavedChange> changed_names(const Index& index, const Facts& facts,
 }
 
 }  // namespace
+
+void join_renames(std::vector<SavedChange>& changes) {
+  absl::flat_hash_map<std::pair<Ino, Ino>, SavedChange*> arrivals;
+  for (SavedChange& change : changes) {
+    if (change.ino != Ino::none) arrivals[{change.folder, change.ino}] = &change;
+  }
+  for (SavedChange& change : changes) {
+    if (change.ino != Ino::none || !change.before) continue;
+    if (const auto arrival = arrivals.extract(std::pair(change.folder, *change.before)))
+      arrival.mapped()->former_name = std::exchange(change.name, {});
+  }
+  std::erase_if(changes, [](const SavedChange& change) { return change.name.empty(); });
+}
 
 std::vector<SavedChange> saved_changes(const Index& index, const Facts& facts,
                                        std::span<const Inode> inodes, bool is_by_mount) {
@@ -65,18 +66,21 @@ std::vector<SavedChange> saved_changes(const Index& index, const Facts& facts,
     const std::optional<Inode> old = index.last_known(inode.ino);
     const auto naming = named.find(inode.ino);
     const bool is_named = naming != named.end();
-    if (is_named) changes[naming->second].version = inode.version;
+    const Versions versions = Versions::of(inode);
     const bool is_written = inode.is_file() && (!old || old->version >= inode.version ||
                                                 old->content_version != inode.content_version);
     // A new name changes its inode's attributes and its folder's, which is no news of its own.
-    if (!is_written && is_named) continue;
-    if (inode.is_folder() && (!old || old->access_version == inode.access_version)) continue;
+    if (!is_written && is_named) {
+      changes[naming->second].versions = versions;
+      continue;
+    }
+    if (inode.is_folder() && (!old || !versions.has_new_attributes(Versions::of(*old)))) continue;
     changes.push_back(
         {.kind = is_written ? Kind::content : Kind::attributes,
          .folder = is_named ? changes[naming->second].folder : index.home_of(inode.ino),
          .ino = inode.ino,
          .is_folder = inode.is_folder(),
-         .version = inode.version});
+         .versions = versions});
   }
   for (SavedChange& change : changes) change.is_by_mount = is_by_mount;
   return changes;
@@ -84,11 +88,13 @@ std::vector<SavedChange> saved_changes(const Index& index, const Facts& facts,
 
 std::vector<SavedChange> saved_closes(const Index& index, std::span<const ClosedFile> files) {
   std::vector<SavedChange> changes;
-  for (const auto& [ino, content, folder] : files) {
+  for (const auto& [ino, content, folder, time] : files) {
     changes.push_back({.kind = Kind::close,
                        .folder = folder == Ino::none ? index.home_of(ino) : folder,
                        .ino = ino,
-                       .version = content});
+                       .versions = Versions{.content = content},
+                       .closed_at = time,
+                       .is_for_one_folder = folder != Ino::none});
   }
   return changes;
 }

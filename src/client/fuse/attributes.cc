@@ -92,6 +92,11 @@ Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
     const Result<Inode> inode = inode_to_show(request, ino_of(node));
     AHEAD_TRY(inode);
     const auto open = inode->is_file() ? request.mount.handles.open_inode(inode->ino) : nullptr;
+    if (open && !file && spare_running_program(request, node)) {
+      status = to_stat(*inode, 0);
+      fit_to_caller(request, status);
+      return request.reply(fuse_reply_attr, &status, 0.0), Status();
+    }
     if (open && file) open->followers.note_reader(request.thread);
     if (open && !request.is_self_access())
       drop_old_pages(request.mount, *open, inode->content_version);
@@ -232,7 +237,7 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
   if (inode->is_file())
     owner_of(request, node).pending_sizes.note(request.thread, ino, status->st_size);
   const auto reply = [&] { reply_attributes(request, node, *status); };
-  turn ? request.mount.echoes.finish(reply) : reply();
+  turn ? request.mount.echoes.finish(request.thread, reply) : reply();
   return {};
 }
 
@@ -246,6 +251,7 @@ Status check_access(Request& request, fuse_ino_t node, int wanted) {
     request.mount.share.client().follow(inode->ino);
   if ((wanted & W_OK) && in_snapshot(inode->ino)) return Error{EROFS};
   if (!request.mount.share.user().may(wanted, *inode)) return Error{EACCES};
+  if (inode->is_folder() && wanted == X_OK) request.mount.echoes.note_entering(inode->ino);
   return {};
 }
 
@@ -302,6 +308,20 @@ void withhold_growth(MountState& mount, fuse_ino_t number, struct stat& status) 
     if (open->kernel_size.is_growth(status.st_size))
       fuse_lowlevel_notify_inval_inode(mount.session, number, -1, 0);
   }
+}
+
+bool spare_running_program(Request& request, fuse_ino_t node) {
+  MountState& mount = request.mount;
+  const auto open = mount.handles.open_inode(ino_of(node));
+  Inode file;
+  if (!open || !mount.share.cache().find_inode(open->ino(), file) ||
+      !open->may_pages_lack(file.content_version))
+    return false;
+  const bool is_look = request.is_self_access()
+                           ? mount.echoes.is_playing(request.thread)
+                           : request.walk().call() && request.walk().call()->only_looks();
+  return is_look && mount.handles.is_running(file.ino) &&
+         fuse_lowlevel_notify_inval_inode(mount.session, node, -1, 0) == 0;
 }
 
 void tell_size(MountState& mount, Ino file) {

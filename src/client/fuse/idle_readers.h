@@ -1,6 +1,6 @@
 // A read asks for a file's attributes first, and the daemon then has old pages dropped. sendfile,
 // splice and a load from a mapping ask nothing. So once a second the daemon does the same unasked,
-// for each open file that it has heard of a change to.
+// for each open file that has changed. It asks the servers which have, since hints can be lost.
 #pragma once
 
 #include <thread>

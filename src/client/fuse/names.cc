@@ -69,10 +69,11 @@ Status reply_found(Request& request, fuse_ino_t folder, const char* name, Result
   }
   if (inode && inode->ino != Ino::none && !request.is_self_access()) {
     const std::optional<SystemCall>& call = request.walk().call();
+    const Place place{ino_of(folder), name};
     if (call && call->watches && !request.walk().passes_through())
-      request.mount.watchers.note_watch(*inode);
+      AHEAD_TRY(request.mount.watchers.note_watch(*inode, place));
     const bool may_open = inode->is_file() && (!call || call->runs || call->opens_for);
-    if (may_open && !request.mount.echoes.note_opening(inode->ino, request.thread) && call &&
+    if (may_open && !request.mount.echoes.note_opening(inode->ino, place, request.thread) && call &&
         !request.walk().may_be_last())
       return request.walk().start_again();
   }
@@ -106,7 +107,8 @@ Status look_up_at_once(Request& request, std::string_view name) {
 }
 
 Status look_up_by_number(Request& request, const char* name) {
-  if (request.mount.host && strcmp(name, kWatchProbe) == 0) return Error{EOPNOTSUPP};
+  if (!request.mount.watchers.can_tell() && strcmp(name, kWatchProbe) == 0)
+    return Error{EOPNOTSUPP};
   if (request.is_self_access() && std::string_view(name).starts_with(SelfAccess::kAtOnce))
     return look_up_at_once(request, name);
   if (const char* dash = strrchr(name, '-'); dash && request.is_self_access()) name = dash + 1;
@@ -125,6 +127,12 @@ Status look_up_by_number(Request& request, const char* name) {
 
 Status look_up(Request& request, fuse_ino_t folder, const char* name) {
   if (strlen(name) > kMaxName) return Error{ENAMETOOLONG};
+  if (const auto echo = request.is_self_access()
+                            ? request.mount.echoes.answer(request.thread, {ino_of(folder), name})
+                            : std::nullopt) {
+    if (echo->ino == 0) return Error{ENOENT};
+    return request.reply(fuse_reply_entry, &*echo), Status();
+  }
   if (folder == kByInodeNode) return look_up_by_number(request, name);
   if (folder == FUSE_ROOT_ID && (strcmp(name, kByInodeFolder) == 0 || name == private_folder())) {
     // The kernel keeps these names, so that the daemon's own calls need no lock on the root.
@@ -133,12 +141,6 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
                                     .entry_timeout = INT32_MAX};
     request.reply(fuse_reply_entry, &entry);
     return {};
-  }
-  if (const auto echo = request.is_self_access()
-                            ? request.mount.echoes.answer(request.thread, {ino_of(folder), name})
-                            : std::nullopt) {
-    if (echo->ino == 0) return Error{ENOENT};
-    return request.reply(fuse_reply_entry, &*echo), Status();
   }
   if (!request.is_self_access() && request.walk().may_hold_move_lock(name))
     request.note_move_lock(ino_of(folder));
@@ -242,7 +244,7 @@ Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const cha
 
 template <uint32_t flags>
 Status remove_name(Request& request, fuse_ino_t folder, const char* name) {
-  if (request.is_self_access()) return request.mount.echoes.admit();
+  if (request.is_self_access()) return request.mount.echoes.admit(request.thread);
   request.unlinking = request.mount.unlinks.begin(request.thread, ino_of(folder), name);
   AHEAD_TRY(request.change(
       {{.verb = Verb::remove, .flags = flags, .folder = ino_of(folder), .name = name}}));
@@ -252,7 +254,7 @@ Status remove_name(Request& request, fuse_ino_t folder, const char* name) {
 
 Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino_t to_folder,
                  const char* to_name, unsigned flags) {
-  if (request.is_self_access()) return request.mount.echoes.admit();
+  if (request.is_self_access()) return request.mount.echoes.admit(request.thread);
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return Error{EINVAL};
   if (to_folder == FUSE_ROOT_ID && strcmp(to_name, kByInodeFolder) == 0) return Error{EPERM};
   if (folder != to_folder) request.note_move_lock(ino_of(folder));
@@ -304,6 +306,7 @@ Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const cha
   AHEAD_TRY(snapshot_id);
   const fuse_ino_t number = number_of(*node, *snapshot_id);
   withhold_growth(request.mount, number, *status);
+  if (inode.is_file()) spare_running_program(request, number);
   return fuse_entry_param{.ino = number, .attr = *status};
 }
 

@@ -40,6 +40,21 @@ bool OpenGuesses::judge(const Verdict& verdict) {
   return false;
 }
 
+bool OpenGuesses::renew(const Verdict& verdict, const Share& share) {
+  if (verdict.conflicts.empty() || verdict.conflicts.front().step >= taken_.size()) return false;
+  for (const Conflict& conflict : verdict.conflicts) {
+    if (conflict.step >= taken_.size()) continue;
+    Guess& guess = taken_[conflict.step].guess;
+    Inode now;
+    if (guess.aspect != Aspect::access || !share.cache().find_inode(guess.ino, now) ||
+        !now.is_folder() || now.links == 0 || !share.user().may(X_OK, now))
+      return false;
+    guess = guess_about(now, Aspect::access);
+  }
+  open_ = taken_;
+  return true;
+}
+
 void OpenGuesses::note_look_up(const Place& place, Ino found) {
   // A new walk misses the wrong name if one before it has changed too.
   const bool diverged =

@@ -24,6 +24,9 @@ class OpenGuesses {
   std::vector<Guess> take();
   // Whether those held.
   bool judge(const Verdict& verdict);
+  // If all that was wrong with them is the mode or owner of folders that the user may still search,
+  // opens them again with what the cache now has.
+  bool renew(const Verdict& verdict, const Share& share);
 
   void note_look_up(const Place& place, Ino found);
   bool has_reached(Ino ino) const { return reached_.contains(ino); }

@@ -43,6 +43,9 @@ inline struct stat by_inode_status() {
 Result<struct stat> status_of(Request& request, const Inode& inode);
 // For a reply other than GETATTR's, which no program sees. It may leave out an open file's growth.
 void withhold_growth(MountState& mount, fuse_ino_t number, struct stat& status);
+// If a running program's file has changed, and the request only looks at it, has the kernel keep
+// none of the reply's attributes, for which it would drop the program's pages. True if it has.
+bool spare_running_program(Request& request, fuse_ino_t node);
 // The kernel may keep neither the name nor the attributes.
 Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
                                   const Inode& inode);

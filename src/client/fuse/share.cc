@@ -56,6 +56,19 @@ Result<std::vector<char>> Share::listing(const Inode& folder) {
   }
 }
 
+Result<std::set<Ino>> Share::refresh(const std::vector<Ino>& inos) {
+  constexpr size_t kAtOnce = 2000;
+  std::set<Ino> gone;
+  for (std::span left(inos); !left.empty();) {
+    const std::span part = left.first(std::min(left.size(), kAtOnce));
+    const Result<std::vector<Ino>> missing = client_.refresh({part.begin(), part.end()});
+    AHEAD_TRY(missing);
+    gone.insert(missing->begin(), missing->end());
+    left = left.subspan(part.size());
+  }
+  return gone;
+}
+
 Status Share::await_earlier_writes(Ino file) {
   while (client_.earlier_writes().has(file)) {
     const Result<Inode> answer = inode(file, true);

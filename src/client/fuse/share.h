@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/clock.h"
@@ -73,6 +74,8 @@ class Share {
   Result<Inode> fresh_name(Ino folder, std::string_view name, const std::string& rest = {});
   // ListedNames, as of `folder` or later.
   Result<std::vector<char>> listing(const Inode& folder);
+  // Client::refresh, for any number of inodes.
+  Result<std::set<Ino>> refresh(const std::vector<Ino>& inos);
 
   // Waits until the file is none of the EarlierWrites. EIO once `patience` is over.
   Status await_earlier_writes(Ino file);

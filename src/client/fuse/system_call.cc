@@ -320,6 +320,11 @@ std::optional<SystemCall> Caller::system_call() {
                                                 : 0;
   call.opens_folder = (flags & (O_TMPFILE | O_PATH)) == O_DIRECTORY;
   note_unasked_uses(number, arguments, flags, call);
+  constexpr long kMoveMount = 429;
+  if (number == SYS_mount || number == kMoveMount) {
+    call.mount_source = read_string(arguments[number == SYS_mount ? 0 : 1]).value_or("");
+    call.mount_target = read_string(arguments[number == SYS_mount ? 1 : 3]).value_or("");
+  }
   call.changes_folder = number == SYS_chdir;
   const int command = number == SYS_fcntl ? static_cast<int>(arguments[1]) : 0;
   call.locks_for_open_file =
@@ -337,14 +342,36 @@ std::optional<KernelInode> kernel_inode(const std::string& path) {
                      found.stx_mode};
 }
 
-bool has_mount_point_called(pid_t thread, std::string_view name) {
-  std::string ending = "/";
+std::string as_in_mount_table(std::string_view name) {
+  std::string text;
   for (const char c : name) {
     const bool is_escaped = std::string_view(" \t\n\\").find(c) != std::string_view::npos;
-    ending += is_escaped ? concat("\\", c >> 6, (c >> 3) & 7, c & 7) : std::string{c};
+    text += is_escaped ? concat("\\", c >> 6, (c >> 3) & 7, c & 7) : std::string{c};
   }
+  return text;
+}
+
+std::vector<std::string> names_of_mount_points_on(pid_t thread, dev_t device) {
+  std::ifstream table(concat("/proc/", thread, "/mountinfo"));
+  const std::string wanted = concat(major(device), ":", minor(device));
+  std::set<std::string> elsewhere;  // a chroot does not show the mount that it is in
+  std::vector<std::pair<std::string, std::string>> points;
+  for (std::string id, parent, number, root, point, rest;
+       std::getline(table >> id >> parent >> number >> root >> point, rest);) {
+    if (number != wanted) elsewhere.insert(id);
+    points.emplace_back(parent, point.substr(point.rfind('/') + 1));
+  }
+  std::vector<std::string> names;
+  for (auto& [parent, name] : points) {
+    if (!elsewhere.contains(parent)) names.push_back(std::move(name));
+  }
+  return names;
+}
+
+bool has_mount_point_called(pid_t thread, std::string_view name) {
   const Result<std::string> table = read_file(concat("/proc/", thread, "/mountinfo"));
-  return !table || table->find(ending + " r") != std::string::npos;  // then comes "ro" or "rw"
+  // Then comes "ro" or "rw".
+  return !table || table->find(concat("/", as_in_mount_table(name), " r")) != std::string::npos;
 }
 
 bool may_have_read_only_mount(pid_t thread, dev_t device) {

@@ -53,9 +53,14 @@ struct SystemCall {
   bool watches = false;   // inotify and fanotify
   bool connects = false;  // to a socket, or sends to it
   int opens_for = 0;      // R_OK and W_OK
+  std::string mount_source, mount_target;
   // It is known to leave its caller no watch, mount or descriptor that the mount has not allowed.
   bool keeps_nothing = false;
 
+  // As stat does, by a path.
+  bool only_looks() const {
+    return keeps_nothing && !on_descriptor && !runs && !opens_for && paths[0].goal == Goal::none;
+  }
   bool operator==(const SystemCall&) const = default;
 };
 
@@ -102,6 +107,9 @@ std::optional<KernelInode> kernel_inode(const std::string& path);
 
 // Whether anything is mounted on a folder of that name, anywhere that the thread can see.
 bool has_mount_point_called(pid_t thread, std::string_view name);
+// The last names of the mount points that lie on that device, each as_in_mount_table().
+std::vector<std::string> names_of_mount_points_on(pid_t thread, dev_t device);
+std::string as_in_mount_table(std::string_view name);
 
 // Whether the thread can see a read-only mount of that device, such as a bind mount.
 bool may_have_read_only_mount(pid_t thread, dev_t device);

@@ -9,7 +9,7 @@
 // - The kernel has one entry for each name, and when that passes to another node, /proc/PID/exe
 // says
 //   "(deleted)". So a version of a file that is run has one node for all, which nobody can write
-//   through.
+//   through. So has one that something is mounted on, which the kernel would unmount.
 // - A FIFO or a socket has one node for those who may use it in every way, and one for each of the
 //   others.
 // - A folder has one node, since getcwd fails in a folder whose entry has passed to another. Those
@@ -28,6 +28,11 @@ class Programs {
  public:
   // Whether a look-up of the file is to give that node. It is from the first that `runs` it.
   bool look_up(const Inode& file, bool runs);
+  // After look_up(), for a file that is about to have something mounted on it.
+  void note_mount_point(Ino file);
+  bool may_be_mount_point(Ino file);
+  // As look_up(), for such a file, though it may have changed since. Gives the node's version.
+  std::optional<Version> look_up_mount_point(Ino file);
   void forget(const Node& node, uint64_t times);
   // Later look-ups give each user's own node. False if they did already.
   bool retire(const Node& node);
@@ -36,6 +41,7 @@ class Programs {
   struct Program {
     Version version = 0;
     uint64_t look_ups = 0;
+    bool may_be_mount_point = false;
   };
 
   std::mutex mutex_;

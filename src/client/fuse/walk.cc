@@ -9,6 +9,7 @@
 namespace ahead::client::mount {
 namespace {
 
+constexpr int kMostRenewals = 8;
 constexpr int kTriesOfAReopenedFolder = 20;
 
 std::string_view folder_part_of(std::string_view path) {
@@ -140,7 +141,8 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   const bool waits_early = is_move() && share_.client().is_cut_off();
   const bool defers = !careful_ && !waits_early && goes_on(ino, name, *found) &&
                       may_leave_guesses_open(paths_, some_confirmed_) && knows_every_name() &&
-                      (has_deferred || !may_meet_read_only_mount());
+                      (has_deferred || !may_meet_read_only_mount()) &&
+                      !may_be_mount_point(name, has_deferred);
   std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
                                 {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
   // A look-up in it would bring that guess.
@@ -168,6 +170,11 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
 
 bool Walk::may_meet_read_only_mount() const {
   return paths_[0].goal != Goal::none && may_have_read_only_mount(thread_, device_);
+}
+
+bool Walk::may_be_mount_point(std::string_view name, bool has_looked) {
+  if (!has_looked) mount_points_ = names_of_mount_points_on(thread_, device_);
+  return std::ranges::count(mount_points_, as_in_mount_table(name)) > 0;
 }
 
 bool Walk::knows_every_name() const {
@@ -214,6 +221,7 @@ Result<Inode> Walk::fetch(Ino folder, std::string_view name) {
   if (earlier.valid()) {
     const Result<Verdict> verdict = earlier.get();
     AHEAD_TRY(verdict);
+    if (renews(*verdict)) return fetch(folder, name);
     if (!open_guesses_.judge(*verdict)) return start_again();
   }
   const auto is_stale = [&] { return !found && found.error().code == ESTALE; };
@@ -312,10 +320,17 @@ Result<size_t> Walk::settle_with(std::span<const Guess> more) {
   if (guesses.empty() || share_.client().is_leased(guesses)) return more.size();
   const Result<Verdict> verdict = share_.submit(steps_of(guesses)).get();
   AHEAD_TRY(verdict);
+  if (!more.empty() && renews(*verdict)) return settle_with(more);
   if (!open_guesses_.judge(*verdict)) return start_again();
   if (passed(*verdict)) return more.size();
   if (verdict->conflicts.empty()) return size_t{0};
   return verdict->conflicts.front().step - (guesses.size() - more.size());
+}
+
+bool Walk::renews(const Verdict& verdict) {
+  const bool is_renewed = renewals_ < kMostRenewals && open_guesses_.renew(verdict, share_);
+  renewals_ = is_renewed ? renewals_ + 1 : 0;
+  return is_renewed;
 }
 
 Status Walk::change(std::vector<Mutation> mutations, const DeliverChange& deliver) {

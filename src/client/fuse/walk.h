@@ -94,6 +94,8 @@ class Walk {
   bool knows_every_name() const;
   // The kernel then refuses a change by itself, and sends no request that could check the guesses.
   bool may_meet_read_only_mount() const;
+  // The kernel then crosses to another file system, and likewise sends no further request.
+  bool may_be_mount_point(std::string_view name, bool has_looked);
   Result<Inode> answer(Ino folder, std::string_view name);
   Result<Inode> fetch(Ino folder, std::string_view name);
   // After ESTALE from a folder. True if its path has ceased to lead to it, and false if it has come
@@ -108,6 +110,9 @@ class Walk {
   std::optional<Guess> guess_about_victim(const Mutation& mutation) const;
   // How many of `more` held too, from the first on.
   Result<size_t> settle_with(std::span<const Guess> more);
+  // See OpenGuesses::renew. For an ESTALE from a look-up, the kernel would drop the name, and
+  // unmount whatever is on it or below it.
+  bool renews(const Verdict& verdict);
   bool opens_folder() const { return call_ && call_->opens_folder; }
   Status guess_dot_dots();
   // Of what the latest look-up found. EACCES if it is closed, and the path has "." or ".." in it.
@@ -124,6 +129,8 @@ class Walk {
   std::optional<SystemCall> call_;
   std::vector<CallPath> paths_;  // the call's, and the targets of the symlinks on the way
   OpenGuesses open_guesses_;
+  int renewals_ = 0;  // in a row
+  std::vector<std::string> mount_points_;
   Ino listed_{};
   bool some_confirmed_ = false;
   bool careful_ = false;         // this is the walk after an ESTALE

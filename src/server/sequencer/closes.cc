@@ -24,7 +24,8 @@ void announce_closes(StateCache& state, const Caller& caller, const TellOfCloses
     const std::span first(row->homes.data(), std::min(row->homes.size(), kMaxFoldersToldOfClose));
     const std::vector<Home> homes(first.begin(), first.end());
     if (!reach.reaches(*row)) continue;
-    for (const Home& home : homes) change.closed.push_back({file.ino, file.content, home.folder});
+    for (const Home& home : homes)
+      change.closed.push_back({file.ino, file.content, home.folder, file.time});
   }
   if (state.try_keep() && !change.closed.empty()) state.announce(encode(change));
 }

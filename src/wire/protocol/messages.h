@@ -202,8 +202,9 @@ struct ClosedFile {
   Ino ino{};
   Version content = 0;  // that they left. The news is void once somebody has written again.
   Ino folder{};         // whose watchers are to hear of it; the servers fill it in
+  Time time = 0;        // by the share's clock, as the writer's client reckons that
 
-  AHEAD_FIELDS(ino, content, folder)
+  AHEAD_FIELDS(ino, content, folder, time)
 };
 
 // Of at most kInodesKeptOpenAtOnce files, from kClosesVersion on. Unanswered.

@@ -356,7 +356,7 @@ bool would_watch_stay_silent(Path& probe) {
 long refuse_watch() {
   static std::atomic<bool> has_told;
   if (!has_told.exchange(true))
-    complain("on a shared host, the share cannot be watched in a job; use `ahead run --wait`");
+    complain("on a shared host or a read-only mount, the share cannot be watched in a job");
   return -EOPNOTSUPP;
 }
 

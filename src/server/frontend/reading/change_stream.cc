@@ -124,7 +124,7 @@ void ChangeStream::merge(Change& change) {
     if (News* const news = news_of(touched.folder)) news->inodes[touched.ino] |= touched.content;
   }
   for (const ClosedFile& file : change.closed) {
-    if (News* const news = news_of(file.folder)) news->closed[file.ino] = file.content;
+    if (News* const news = news_of(file.folder)) news->closed[file.ino] = file;
   }
 }
 

@@ -57,7 +57,7 @@ class ChangeStream {
     std::optional<SessionId> sole_author;
     Names names;                        // in order, so the last of a name holds
     absl::btree_map<Ino, bool> inodes;  // and whether the content changed
-    absl::btree_map<Ino, Version> closed;
+    absl::btree_map<Ino, ClosedFile> closed;
   };
 
   void run();

@@ -41,12 +41,12 @@ void Notification::fill(Names names, const absl::btree_map<Ino, bool>& inodes,
   }
 }
 
-void Notification::add_closes(const absl::btree_map<Ino, Version>& closed) {
-  for (const auto& [ino, content] : closed) {
+void Notification::add_closes(const absl::btree_map<Ino, ClosedFile>& closed) {
+  for (const auto& [ino, file] : closed) {
     const auto row = state_.get(inode_key(ino));
     if (row && row->inode.links > 0 && row->lives_in(folder_) &&
-        row->inode.content_version == content)
-      closed_.push_back({ino, content, folder_});
+        row->inode.content_version == file.content)
+      closed_.push_back(file);
   }
 }
 

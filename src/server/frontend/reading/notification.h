@@ -23,7 +23,7 @@ class Notification {
 
   // `inodes` says whether the content of each changed. Sends at most `content_budget` of those.
   void fill(Names names, const absl::btree_map<Ino, bool>& inodes, uint64_t content_budget);
-  void add_closes(const absl::btree_map<Ino, Version>& closed);
+  void add_closes(const absl::btree_map<Ino, ClosedFile>& closed);
   // For a user who may_hear() it. Null if the store is damaged.
   const Message* for_user(const Identity& user, Handles& handles);
 
