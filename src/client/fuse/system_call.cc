@@ -406,12 +406,16 @@ bool is_awaited_by_killed_writer(dev_t device, Ino file, pid_t holder) {
       SYS_sendfile, SYS_ftruncate, SYS_fallocate, SYS_fsync,          SYS_fdatasync,
       SYS_fchmod,   SYS_fchown,    SYS_splice,    SYS_copy_file_range};
   return std::ranges::any_of(all_threads(), [&](pid_t thread) {
+    if (thread == holder || !(pending_signals(thread) & bit(SIGKILL))) return false;
+    // One that waits for a request or a page may be in execve, and its registers wait for that.
+    const auto function = read_file(concat("/proc/", thread, "/wchan"));
+    if (!function || function->find("wait") != std::string::npos || *function == "0") return false;
     const Result<std::string> registers = read_file(concat("/proc/", thread, "/syscall"));
     long number = -1;
     Arguments arguments{};
-    if (thread == holder || !registers || registers->starts_with("running") ||
+    if (!registers || registers->starts_with("running") ||
         !parse_registers(*registers, number, arguments) ||
-        std::ranges::count(kTakeTheLock, number) == 0 || !(pending_signals(thread) & bit(SIGKILL)))
+        std::ranges::count(kTakeTheLock, number) == 0)
       return false;
     const bool copies = number == SYS_splice || number == SYS_copy_file_range;
     const auto written = kernel_inode(link_to_start(thread, int(arguments[copies ? 2 : 0])));
