@@ -6,6 +6,10 @@
 namespace ahead::server {
 namespace {
 
+constexpr Time kTimeToReconnect = 3 * kSecond;
+// An older sequencer would leave a StreamRow::silent_for standing when its client came back.
+constexpr FormatVersion kNotedSilenceVersion = 12;
+
 // Of rewriting a row with that many locks.
 void spend(size_t& budget, size_t locks) {
   constexpr size_t kCostOfARow = 16;
@@ -20,7 +24,10 @@ Sessions::Sessions(StateCache& state, Time lock_lease) : state_(state), lock_lea
     const auto row = store.parse<StreamRow>(value);
     if (!row) return false;
     const StreamId stream{number_of(key)};
-    sessions_[{row->uid, row->session}].streams.insert(stream);
+    Session& session = sessions_[{row->uid, row->session}];
+    session.streams.insert(stream);
+    if (row->silent_for > 0) session.noted_silent.insert(stream);
+    session.earlier_silence = std::max(session.earlier_silence, row->silent_for);
     live_.insert(stream);
     stream_counts_[row->uid]++;
     // The previous sequencer was half way through this one.
@@ -41,6 +48,7 @@ bool Sessions::connect(const std::shared_ptr<Caller>& caller, Time now) {
   session.user = remember(caller->user);
   caller->current = true;
   caller->heard = now;
+  forget_silence(session);
   return true;
 }
 
@@ -138,15 +146,42 @@ void Sessions::find_silent(Time now) {
   std::erase_if(sessions_, [](const auto& item) {
     return !item.second.caller && item.second.streams.empty();
   });
+  size_t budget = kLocksReleasedAtOnce;
   for (auto& [id, session] : sessions_) {
     if (session.caller) session.note(session.caller->heard);
-    const Time silence = now - session.heard;
+    // A term that is too short for a living client to find its sequencer does not count.
+    const bool is_missed = !session.caller && now - session.heard > kTimeToReconnect;
+    const Time silence = now - session.heard + (is_missed ? session.earlier_silence : 0);
+    if (is_missed && silence <= lock_lease_) note_silence(session, silence, budget);
     const bool forgotten = !session.caller && silence > kStreamLifetimeNanoseconds;
     const bool lapses = silence > lock_lease_ && !std::exchange(session.lapsed, true);
     if (!forgotten && !lapses) continue;
     for (const StreamId stream : session.streams) {
       retiring_[{id.first, stream}] = forgotten ? Fate::erased : Fate::fenced;
     }
+  }
+}
+
+void Sessions::note_silence(Session& session, Time silence, size_t& budget) {
+  if (state_.find(share_key())->cluster_version() < kNotedSilenceVersion) return;
+  for (const StreamId stream : session.streams) {
+    if (budget == 0) return;
+    const StreamRow* const row = state_.find(stream_key(stream));
+    spend(budget, row ? row->locked.size() : 0);
+    if (row && !row->locked.empty()) {
+      state_.change(stream_key(stream))->silent_for = silence;
+      session.noted_silent.insert(stream);
+    }
+    state_.keep();
+  }
+}
+
+void Sessions::forget_silence(Session& session) {
+  session.earlier_silence = 0;
+  for (const StreamId stream : std::exchange(session.noted_silent, {})) {
+    if (state_.find(stream_key(stream))) state_.change(stream_key(stream))->silent_for = 0;
+    state_.keep();
+    state_.find(stream_key(stream));  // so that the client is welcomed only once that is saved
   }
 }
 

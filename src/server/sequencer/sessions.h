@@ -107,6 +107,8 @@ class Sessions {
     Time heard = 0;                  // lags behind its caller's
     bool lapsed = false;
     std::set<StreamId> streams;
+    std::set<StreamId> noted_silent;  // those that have a StreamRow::silent_for
+    Time earlier_silence = 0;         // in earlier terms, if it has not been heard in this one
   };
 
   enum class Fate : uint8_t { fenced, erased };
@@ -114,6 +116,9 @@ class Sessions {
   static Id id_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
   const Identity* remember(const Identity& user);
   void find_silent(Time now);
+  // Otherwise a dead holder would keep its locks for as long as elections follow each other.
+  void note_silence(Session& session, Time silence, size_t& budget);
+  void forget_silence(Session& session);
   // These return whether they are done. They count the locks that they look at off `budget`.
   bool fence_waiters_for_mapping(LocksRow& row, StreamId loser, size_t& budget);
   bool retire(StreamId stream, Fate fate, size_t& budget);

@@ -271,9 +271,10 @@ struct StreamRow {
   std::vector<Ino> locked;
   Ino interrupted{};  // a file that it lost to another writer in the middle of a long write
   uint64_t oldest_ends = 0, next_ends = 0;  // the numbers of its AppendEndsRows
+  Time silent_for = 0;                      // of its lease, so much had run out as this was written
 
   AHEAD_FIELDS(uid, session, applied, fenced, locked)
-  AHEAD_ADDED_FIELDS(interrupted, oldest_ends, next_ends)
+  AHEAD_ADDED_FIELDS(interrupted, oldest_ends, next_ends, silent_for)
 };
 
 // Where each append of one batch ended: see server/sequencer/append_ends.h.

@@ -182,6 +182,24 @@ TEST_F(LockTest, RangesConflictSplitAndSurviveATakeover) {
   EXPECT_EQ(error_of(bob, lock(F_WRLCK)), 0);
 }
 
+TEST_F(LockTest, ALeaseRunsOnThroughElectionsUntilItsHolderIsHeard) {
+  const auto term_without_ann = [this](Time length) {
+    const Identity holder = std::exchange(ann.identity, {.uid = 999});
+    take_over();
+    ann.identity = holder;
+    pass_time(length);
+  };
+  sequencer->raise_version(kNewestVersion);
+  ASSERT_TRUE(passes(ann, {lock(F_WRLCK)}));
+  term_without_ann(50 * kSecond);
+  connect(ann);
+  term_without_ann(50 * kSecond);
+  for (int terms = 0; terms < 20; terms++) term_without_ann(kSecond);
+  EXPECT_EQ(error_of(bob, lock(F_WRLCK)), EAGAIN);
+  term_without_ann(11 * kSecond);
+  EXPECT_EQ(error_of(bob, lock(F_WRLCK)), 0);
+}
+
 TEST_F(LockTest, ASilentHolderLosesItsLocksAndIsFenced) {
   ASSERT_TRUE(passes(ann, {lock(F_WRLCK)}));
   pass_time(50 * kSecond);
