@@ -43,6 +43,7 @@ struct Site {
   std::vector<Ino> above;  // as in VolumeEntry
   Time mtime = 0;          // of the first of those
   Ino occupant{};          // an empty folder, or the volume's root from an earlier try
+  Inode folder;            // if it is the first
 };
 
 Result<Site> look_at_site(DirectLink& link, const std::vector<std::string>& names) {
@@ -70,7 +71,8 @@ Result<Site> look_at_site(DirectLink& link, const std::vector<std::string>& name
   site.mtime = inodes[site.above.front()].mtime;
   site.occupant = found.back().ino;
   if (site.occupant == Ino::none || is_volume_root(site.occupant)) return site;
-  if (inodes[site.occupant].is_folder() && inodes[site.occupant].size == 0) return site;
+  site.folder = inodes[site.occupant];
+  if (site.folder.is_folder() && site.folder.size == 0) return site;
   return Error{EEXIST, "/" + joined(names) + " exists, and is not an empty folder"};
 }
 
@@ -322,6 +324,7 @@ Status create(const Arguments& arguments, ParentTime parent_time, const Numberin
   }
   const auto site = look_at_site(**link, *names);
   AHEAD_TRY(site);
+  if (parent_time == ParentTime::now) AHEAD_TRY(check_nothing_opens(arguments, site->folder));
   AHEAD_TRY(check_whole(arguments, *site));
   const auto old = std::ranges::find(unchanged->volumes, path, &VolumeEntry::path);
   const bool is_nameless = old != unchanged->volumes.end() && site->occupant != root_of(old->id) &&

@@ -58,4 +58,14 @@ Result<Inode> new_root(const Arguments& arguments) {
                .ctime = now};
 }
 
+Status check_nothing_opens(const Arguments& arguments, const Inode& replaced) {
+  constexpr uint32_t kOpenToAll = S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH;
+  const bool is_open = (replaced.mode & kOpenToAll) == kOpenToAll && !replaced.has_list() &&
+                       !replaced.has_list(ListKind::defaults);
+  if (!replaced.is_folder() || is_open || arguments.has("--mode")) return {};
+  return Error{EEXIST, arguments.text("PATH") +
+                           " has a narrow mode or an access list, which the volume would not keep: "
+                           "give --mode and --owner, or remove the folder"};
+}
+
 }  // namespace ahead::tools
