@@ -19,6 +19,9 @@ every home folder of mode 0711. What would work is a mount for each user.
 **In the kernel's source.** The only check is `path_permission(path, MAY_READ)` in `inotify_find_inode` (`fs/notify/inotify/inotify_user.c`). Without `default_permissions`, `fuse_permission`
 (`fs/fuse/dir.c`) asks the daemon only for `access`, `chdir` and the running of a file, and allows all else.
 
+**Removing the watch.** The daemon is root, and could find such a watch in `/proc` and remove it through `pidfd_getfd`. That is no guard: Eve can set it again at once,
+or keep its descriptor in a socket, where `/proc` does not show it. It was not built.
+
 **Cost.** None.
 
 **Test.** `test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside`, an expected failure.

@@ -5,6 +5,7 @@ import select
 import pytest
 from harness import eventually, local
 from harness.stale import NEW, PAUSE, Stale
+from test_mount_killed_callers import python
 from test_shared_host import ALICE, EVE, Login
 from test_shared_host_kernel import host, session  # noqa: F401
 
@@ -100,6 +101,23 @@ def test_a_watch_in_a_job_outlasts_its_daemon(lab):
     farm.plain("touch rtl/new"), later.hears("CREATE new")
     assert select.select([earlier.program.process.stdout], [], [], 3)[0]
     earlier.hears("CREATE new")
+
+
+def test_a_watch_in_a_job_is_told_that_it_has_ended_with_its_daemon(lab):
+    farm, office = lab.client("farm"), lab.client("office")
+    farm.plain("mkdir rtl")
+    job = office.start(python(lab, """
+        import ctypes, struct
+        libc, IN_CREATE = ctypes.CDLL(None), 0x100
+        events = libc.inotify_init()
+        for _ in range(2):
+            print(libc.inotify_add_watch(events, b"rtl", IN_CREATE) > 0)
+            print(hex(struct.unpack_from("iI", os.read(events, 4096))[1]))"""))
+    job.expects_outage = True
+    job.read_line(), office.daemon("kill"), office.daemon("start")
+    assert job.read_line() + job.read_line() == "0x8000\nTrue\n"  # IN_IGNORED
+    farm.plain("touch rtl/new")
+    assert job.finish().output == "0x100\n"
 
 
 def test_a_watcher_never_hears_of_a_guess(lab):

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/fd.h"
+#include "run/supervisor/dead_watches.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/threads.h"
 
@@ -69,8 +70,10 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
   std::map<pid_t, pid_t> real_pids;
   std::map<pid_t, FilesInUse> listed;
   Position last_rollback = 0;
+  const dev_t former_device = device_ ?: job().settings.shown_device;
   {
     const JobLock lock;
+    device_ = job().settings.device;
     last_rollback = job().journal.last_rollback;
     places = job().open_file_places;
     job().processes.for_each([&](const Process& process) REQUIRES_JOB_LOCK {
@@ -87,6 +90,7 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
   std::erase_if(by_process_, [&](const auto& known) { return !real_pids.contains(known.first); });
   FilesInUse all;
   for (const auto& [pid, real_pid] : real_pids) {
+    if (real_pid && device_ != former_device) end_watches_on(former_device, real_pid);
     // If it cannot be read just now, as in execve, and has no list, it is taken to have what it
     // had.
     FilesInUse& files = by_process_[pid];
@@ -112,7 +116,7 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
 }
 
 std::optional<OpenFiles> OpenFileSurvey::start_over() {
-  *this = {};
+  device_ = std::exchange(*this, {}).device_;
   std::optional<OpenFiles> files = take();
   if (files) files->has_rejoined = true;
   return files;
