@@ -7,7 +7,8 @@ namespace ahead::client::mount {
 
 bool OpenInode::may_lack_room(const Write& write) {
   // Nobody hears the answer to a mapping's page, so its refusal must count as a loss.
-  if (write.thread != 0 && share_.client().is_full(ino_)) return true;
+  if (write.thread == 0) return false;
+  if (share_.client().is_full(ino_)) return true;
   const std::optional<uint64_t> room = share_.client().room_in(ino_);
   if (!room) return false;
   const Result<Inode> saved = share_.inode(ino_);
