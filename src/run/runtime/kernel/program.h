@@ -152,7 +152,9 @@ struct SpawnInheritedState : ExecPersistentState {
     Hash root;
     uint64_t size;
     Version version;
+    const Thread* reader;  // any other's call may have told of a later write by its end
   } pinned;
+  uint64_t calls_ended;
   struct {
     Hash root;
     int height;  // of the root; 0 if there are none

@@ -150,6 +150,8 @@ static long run_call(const SyscallArgs& call) {
   const long result =
       program().shares_memory ? call_with_shared_memory(call, follow_rule) : follow_rule(call);
   thread().stall.may_yield = false;
+  program().calls_ended++;
+  if (program().pinned.reader != &thread()) program().pinned.ino = Ino::none;
   if (await_verdict() < 0 || result == kRestart) return settle_shared_memory(), kRestart;
   AHEAD_CHECK(result != kAgain && result != kUseMount);  // results that no program may see
   if (holds_local_locks() && !is_committed())

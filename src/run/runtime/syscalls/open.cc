@@ -44,6 +44,7 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
   uint32_t snapshot_id;
   AHEAD_PASS(guess_snapshot_id(file.ino, snapshot_id));
   AHEAD_PASS(await_verdict());
+  if (program().listing.folder == file.ino) program().listing.folder = Ino::none;
   return install(placeholder, {.kind = Kind::share,
                                .cloexec = (flags & O_CLOEXEC) != 0,
                                .is_folder = is_folder,

@@ -211,7 +211,9 @@ bool find_lately_asked(Ino ino, const ValidatedVersion& validated, Inode& inode)
 // See Program::pinned. Having waited until all is committed, we may count any change that the
 // overlay has as later than this look. kAgain if the bytes cannot be had this way.
 long read_pinned(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uint64_t offset) {
-  auto& pinned = program().pinned;
+  // Other threads run during each fetch.
+  auto pinned = std::exchange(program().pinned, {});
+  const uint64_t calls_ended = program().calls_ended;
   if (pinned.ino != ino) {
     Inode inode;
     if (!find_lately_asked(ino, validated, inode)) {
@@ -245,7 +247,9 @@ long read_pinned(Ino ino, ValidatedVersion& validated, std::span<char> bytes, ui
     if (const long told = fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}); told < 0)
       got = told;
   }
-  if (got <= 0 || program().unclonable) pinned.ino = Ino::none;
+  pinned.reader = &thread();
+  if (got > 0 && !program().unclonable && program().calls_ended == calls_ended)
+    program().pinned = pinned;
   return got;
 }
 
