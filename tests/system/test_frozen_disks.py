@@ -6,6 +6,7 @@ from cluster_rig import ahead, await_spare
 from harness import eventually
 from own_disks import OwnDisks, needs_loop_devices, needs_root
 from replica_rig import start_move, within
+from test_lost_volumes import health
 
 pytestmark = [needs_root, needs_loop_devices]
 
@@ -53,3 +54,13 @@ def test_a_follower_whose_disk_hangs_is_no_spare(lab, fault):
         with disks.hung(follower()):
             time.sleep(10)
             assert not within(3, has_spare)
+
+
+@pytest.mark.lab(servers=3)
+def test_the_health_of_a_follower_says_that_its_disk_hangs(lab):
+    disks = OwnDisks(lab, dict.fromkeys((1, 2), 600), "ext4")
+    await_spare(lab.folder, 1)
+    follower = 1 if lab.leader() != 1 else 2
+    with disks.hung(follower):
+        eventually(lambda: health(lab, follower) == "503 its disk hangs\n")
+    eventually(lambda: not health(lab, follower).startswith("503"))

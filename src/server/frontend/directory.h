@@ -30,6 +30,7 @@ class Directory {
   virtual bool may_have_lost_leases() const { return false; }
   // Whether this server counts towards its group's majority. A single server does.
   virtual bool votes() const { return true; }
+  virtual bool has_hung_disk() const { return false; }
 
   // Addresses to dial, of which one is the volume's sequencer. They change when it moves.
   std::vector<std::string> servers_of(VolumeId volume) const {

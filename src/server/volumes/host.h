@@ -41,6 +41,9 @@ class Host final : private Directory {
     return !premises_.cluster && table()->version > 0 && !inquiry_.has_heard_every_volume();
   }
   bool votes() const override { return !premises_.node || premises_.node->votes(); }
+  bool has_hung_disk() const override {
+    return premises_.node && premises_.node->report().has_hung_disk;
+  }
   Residents residents() const;
   std::shared_ptr<const Resident> find_resident(VolumeId volume) const;
   bool awaits_revocations() const;
