@@ -7,6 +7,8 @@ Found by: a tester of the fixes to a job's output, signals and times
 
 **Cause.** From reading the code: `Signals` in `start/front.cc` leaves out `SIGURG`, as it does `SIGWINCH`, `SIGCONT` and the stops.
 
-**Fix.** None yet. Take `SIGURG` too.
+**Fix.** `SIGURG` is passed on like any other.
+
+**Cost.** None.
 
 **Test.** `test_a_warning_that_is_ignored_by_default_reaches_its_handler`.

@@ -1,6 +1,7 @@
 """Held output whose terminal, file or peer does not take it."""
 import contextlib
 import os
+import select
 import signal
 import socket
 import struct
@@ -247,14 +248,9 @@ peer.connect("{lab.scratch}/socket"), os.read(0, 1), os.stat("original"), peer.s
         assert int(pid) == struct.unpack("iii", credentials)[0]
 
 
-@pytest.mark.known_bug("user13", controls=["control"])
 @pytest.mark.parametrize("shell", ["ahead-shell-bash", "bash"], ids=["job", "control"])
 def test_a_script_that_has_closed_its_output_does_not_keep_its_reader_waiting(lab, shell):
-    """P1, P15; all-day.md's `#!/usr/local/bin/ahead-shell-bash`.
-
-    A script prints its answer, turns its output to a log, and serves. Its caller's `$(script &)` returns at once under bash,
-    and never in a job. `ahead run` keeps its own copy of every inherited descriptor until it ends
-    (run/supervisor/start/front.cc, run_ahead and run_waiting)."""
+    """P1, P15. A script prints its answer, turns its output to a log, and serves."""
     office = lab.client("office")
     (lab.scratch / shell).symlink_to(BIN / "ahead" if shell != "bash" else "/bin/bash")
     (lab.scratch / "serve").write_text(
@@ -262,3 +258,23 @@ def test_a_script_that_has_closed_its_output_does_not_keep_its_reader_waiting(la
     )
     (lab.scratch / "serve").chmod(0o755)
     assert office.plain(f"answer=$({lab.scratch}/serve &); touch stop; echo $answer", timeout=15).output == "started\n"
+
+
+@ahead_or_waiting
+def test_a_writer_hears_that_the_job_has_closed_its_input(lab, flags):
+    with started(lab.client("office"), AHEAD, "run", *flags, "--", "sh", "-c", "exec <&-; sleep 1000") as job:
+        ends = select.poll()
+        ends.register(job.stdin, 0)
+        assert ends.poll(60_000) == [(job.stdin.fileno(), select.POLLERR)]
+
+
+@pytest.mark.parametrize("script", ["mv original copy; exec >&-", "exec 3>&1 >&-; (mv original copy; sleep 2) & exec 3>&-"],
+                         ids=["itself", "a child"])
+def test_the_end_of_a_jobs_output_follows_its_earlier_changes(lab, script):
+    office, centre = with_original(lab, "echo")
+    office.run("ls -l")
+    with started(office, AHEAD, "run", "--", "sh", "-c", f"echo; read _; {script}; sleep 1000") as job:
+        job.stdout.readline(), office.link("--cut"), job.stdin.write(b"\n")
+        assert not select.select([job.stdout], [], [], 4)[0]
+        office.link("--heal")
+        assert job.stdout.read() == b"" and os.listdir(centre.mount) == ["copy"]

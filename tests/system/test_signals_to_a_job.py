@@ -226,26 +226,22 @@ def test_a_full_standard_error_does_not_stop_the_supervisor_in_an_outage(lab, un
         assert end_in_outage(job, ending) is not None
 
 
-@pytest.mark.known_bug("term12", controls=["control-its group", "control-itself"])
-@pytest.mark.parametrize(
-    "stop", ["os.kill(0, signal.SIGSTOP)", "os.kill(os.getpid(), signal.SIGTSTP)"], ids=["its group", "itself"]
-)
-@pytest.mark.parametrize("launcher", ["ahead shell -- {}", "script -qc 'exec {}' /dev/null"], ids=["shell", "control"])
+@pytest.mark.parametrize("stop", ["0, signal.SIGSTOP", "os.getpid(), signal.SIGTSTP"], ids=["its group", "itself"])
+@pytest.mark.parametrize("launcher", ["ahead shell --", "ahead run --", "ahead shell --wait --", "ahead run --wait --", "env"])
 def test_an_editor_that_stops_itself_at_control_z_gives_the_prompt_back(lab, launcher, stop):
-    """P150, P151. A program in raw mode reads Ctrl-Z and stops its group with SIGSTOP, or itself as node does. `ahead shell`
-    stays in the foreground with the screen raw. After SIGSTOP no key helps, since the leader is stopped too.
-
-    OwnTerminal::start_session() hears of a stop only as a SIGTSTP to the leader. Nobody waits for the command's or the leader's
-    being stopped."""
+    """P150, P151. A program in raw mode reads Ctrl-Z and stops its group with SIGSTOP, or itself as node does."""
     program = script_file(lab, f"""import os, signal, termios, tty
 usual = termios.tcgetattr(0)
-tty.setraw(0), print("editing", flush=True), os.read(0, 1), termios.tcsetattr(0, termios.TCSANOW, usual), {stop}""")
+for turn in 1, 2:
+    tty.setraw(0), print("editing", turn, flush=True), os.read(0, 1), termios.tcsetattr(0, termios.TCSANOW, usual)
+    os.kill({stop})
+print("saved")""")
     terminal = users_shell(lab.client("office"))
     try:
-        terminal.type(launcher.format(f"{PYTHON} {program}") + "\n", "editing"), terminal.type(CONTROL_Z)
-        if not terminal.shows("prompt> ", 30):
-            terminal.type(CONTROL_C), terminal.type(CONTROL_Z)
-            pytest.fail(f"no prompt; further keys give one: {terminal.shows('prompt> ', 5)}")
+        terminal.type(f"{launcher} {PYTHON} {program}\n", "editing 1")
+        for then in "editing 2", "saved":
+            terminal.type(CONTROL_Z, "Stopped"), terminal.expect("prompt> "), terminal.type("fg\n", then)
+        assert terminal.transcript.count("Stopped") == 2
     finally:
         os.close(terminal.master)
 

@@ -5,14 +5,10 @@
 
 #include "run/state/job.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/stops.h"
 
 namespace ahead::run {
 namespace {
-
-bool is_stopped(pid_t pid) {
-  const auto status = read_file("/proc/" + std::to_string(pid) + "/stat");
-  return status && status->substr(status->rfind(')') + 1).starts_with(" T");
-}
 
 // Each thread then enters the runtime before it can run another instruction of the program.
 void remind_every_thread(pid_t pid) {

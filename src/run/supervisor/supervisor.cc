@@ -63,6 +63,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
           [this]() -> const Account& { return update_account(); }),
       sinks_(std::move(launched.sinks)),
       front_(std::move(front)),
+      reporter_(launched.streams),
       pulse_(pulse),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       account_{.start = start},
@@ -222,6 +223,7 @@ void Supervisor::keep_house(Time now) {
       abandon_job("--patience has run out: " + trouble_);
   }
   give_up_if_told_to(now);
+  if (front_) reporter_.report_to(front_.get());
   if (options_.is_shell && is_stuck) interrupts_.make_guessers_wait();
   if (status_ == kRunning) awaits_link_report_ = true, send(AskLink{});
   if (options_.is_shell && front_ && !trouble_since_) tell_folder_to(front_.get());

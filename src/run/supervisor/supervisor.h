@@ -7,6 +7,7 @@
 
 #include "run/policy/cuts.h"
 #include "run/supervisor/batches/pipeline.h"
+#include "run/supervisor/command_news.h"
 #include "run/supervisor/daemon_line.h"
 #include "run/supervisor/hand_overs.h"
 #include "run/supervisor/interrupts.h"
@@ -74,6 +75,7 @@ class Supervisor {
   Questions questions_;
   Fd sinks_;
   Fd front_;
+  CommandReporter reporter_;
   Pulse& pulse_;
   Fd wake_;  // an eventfd for the releaser's news
   Account account_;

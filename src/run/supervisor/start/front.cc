@@ -10,6 +10,7 @@
 #include <sys/wait.h>
 
 #include "base/log.h"
+#include "run/supervisor/command_news.h"
 #include "run/supervisor/inner_accounts.h"
 #include "run/supervisor/shown_folder.h"
 #include "run/supervisor/start/group_witness.h"
@@ -39,8 +40,7 @@ class Signals {
   Signals() {
     sigset_t set;
     sigfillset(&set);
-    for (const int signal : {SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT, SIGWINCH, SIGURG})
-      sigdelset(&set, signal);
+    for (const int signal : {SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT, SIGWINCH}) sigdelset(&set, signal);
     ::sigprocmask(SIG_BLOCK, &set, &original_);
     fd_ = Fd(::signalfd(-1, &set, SFD_CLOEXEC));
   }
@@ -93,6 +93,8 @@ int await_child(pid_t child, DaemonSocket& daemon, const Signals& signals) {
     if (::poll(sources, std::size(sources), -1) < 0) continue;
     if (sources[0].revents) {
       const signalfd_siginfo info = signals.next();
+      if (info.ssi_signo == SIGCHLD)
+        own_terminal().stop_like(info.ssi_code == SI_QUEUE ? info.ssi_int : child);
       if (!is_member(child, witness.group_of(info)) && needs_passing_on(info))
         ::kill(child, static_cast<int>(info.ssi_signo));
     }
@@ -120,6 +122,7 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
     ::sigprocmask(SIG_SETMASK, &signals.original_mask(), nullptr);
     execute(options.command);
   }
+  for (const InheritedStream& stream : list_inherited_streams()) let_go_of_stream(stream.fd);
   const int status = await_child(*child, client.socket, signals);
   account.command_end = account.end = read_clock();
   account.waits["--wait"].total = account.end - account.start;
@@ -195,6 +198,7 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Gr
         int status;
         NewExitFile news;
         ShownFolder folder;
+        CommandNews command;
       } said;
       int passed;
       const long got = receive_with_descriptor(
@@ -202,6 +206,12 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Gr
       if (got == sizeof said.status) return said.status;
       if (got == sizeof said.folder) {
         enter_in_background(said.folder);
+        continue;
+      }
+      if (got == sizeof said.command) {
+        const auto [kind, subject] = said.command;
+        kind == CommandNews::Kind::has_stopped ? own_terminal().stop_like(subject)
+                                               : let_go_of_stream(subject);
         continue;
       }
       if (got != sizeof said.news) return std::nullopt;

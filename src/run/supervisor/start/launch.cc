@@ -223,6 +223,7 @@ void end_with_parent(pid_t parent) {
 
 Result<Launched> launch(const JobOptions& options, JobClient& client, const TempGuard& temp,
                         const sigset_t& mask, const std::vector<int>& keep) {
+  std::vector<InheritedStream> streams = list_inherited_streams();
   const RaisedLimit limits[] = {RaisedLimit(RLIMIT_NOFILE), RaisedLimit(RLIMIT_FSIZE)};
   AHEAD_TRY(hide(create_job_memory(), kJobFd));
   AHEAD_TRY(hide(client.socket.open_index(), kIndexFd));
@@ -275,8 +276,9 @@ Result<Launched> launch(const JobOptions& options, JobClient& client, const Temp
   close_all_but(std::move(kept));
   ::setpgid(0, 0);
   if (::chdir("/") < 0) return system_error("/");
-  return Launched{&first_boundary, *cache, std::move(*notes), std::move(*sinks),
-                  std::move(reserve_places)};
+  return Launched{&first_boundary,           *cache,
+                  std::move(*notes),         std::move(*sinks),
+                  std::move(reserve_places), std::move(streams)};
 }
 
 void execute(std::vector<std::string> command) {

@@ -6,6 +6,7 @@
 #include "run/supervisor/output/reserves.h"
 #include "run/supervisor/output/temp_guard.h"
 #include "run/supervisor/start/client.h"
+#include "run/supervisor/start/inherited_streams.h"
 #include "wire/local/cache_view.h"
 
 namespace ahead::run {
@@ -16,6 +17,7 @@ struct Launched {
   Fd notes;
   Fd sinks;
   std::vector<ReservePlace> reserve_places;
+  std::vector<InheritedStream> streams;
 };
 
 // Sets up the job's memory, and starts its first process with the caller's descriptors and this

@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "base/limits.h"
+#include "run/supervisor/stops.h"
 
 namespace ahead::run {
 namespace {
@@ -55,6 +56,11 @@ Status Copier::start(pid_t group) {
   return {};
 }
 
+void Copier::stop_like(pid_t command) {
+  said_to_be_stopped_ = command;
+  ::eventfd_write(wake_.get(), 1);
+}
+
 void Copier::finish(bool is_asked_for) {
   const std::future<void> finished = finished_.get_future();
   is_finishing_ = true;
@@ -75,6 +81,7 @@ void Copier::run() {
       queue_.give_up_marks();
       while (read_notices()) continue;
     }
+    follow_stop();
     if (suspend_at_ && read_clock() >= suspend_at_) suspend();
     if (!has_screen_) take_screen_if_ours();
     show_next();
@@ -199,7 +206,7 @@ void Copier::hear_signal() {
   }
   if (info.ssi_signo != SIGCONT) return;
   take_screen_if_ours();
-  if (std::exchange(suspend_at_, 0)) ::kill(-group_, SIGCONT);
+  if (std::exchange(suspend_at_, 0)) continue_command();
 }
 
 void Copier::show_next() {
@@ -215,6 +222,21 @@ void Copier::show_next() {
   });
 }
 
+void Copier::follow_stop() {
+  const pid_t command = said_to_be_stopped_.exchange(0);
+  if (!command || !has_screen_ || !is_still_stopped(command)) return;
+  stopped_group_ = ::getpgid(command);
+  if (suspend_at_) return;
+  suspend_at_ = read_clock() + kMoment;
+  stops_group_ = false;
+}
+
+void Copier::continue_command() {
+  ::kill(-group_, SIGCONT);
+  if (const pid_t own = std::exchange(stopped_group_, 0); own > 1 && own != group_)
+    ::kill(-own, SIGCONT);
+}
+
 void Copier::suspend() {
   suspend_at_ = 0;
   screen_.restore();
@@ -223,7 +245,7 @@ void Copier::suspend() {
   ::pthread_sigmask(SIG_UNBLOCK, &stop, nullptr);
   ::pthread_sigmask(SIG_BLOCK, &stop, nullptr);
   take_screen_if_ours();
-  ::kill(-group_, SIGCONT);
+  continue_command();
 }
 
 void Copier::take_screen_if_ours() {

@@ -28,6 +28,8 @@ class Copier {
 
   // `group` is the one that the command starts in. It is continued whenever we are.
   Status start(pid_t group);
+  // See OwnTerminal::stop_like().
+  void stop_like(pid_t command);
   // Shows the rest. If the user has asked for the end, or does so
   // meanwhile, it gives up once the screen has taken nothing for a second.
   void finish(bool is_asked_for);
@@ -43,7 +45,9 @@ class Copier {
   bool read_notices();
   void hear_signal();
   void show_next();
+  void follow_stop();
   void suspend();
+  void continue_command();
   void take_screen_if_ours();
   void hang_up();
 
@@ -62,6 +66,8 @@ class Copier {
   Time last_read_ = 0;
   Time suspend_at_ = 0;
   bool stops_group_ = false;  // that is for Ctrl-Z, which also stops a script that waits for us
+  std::atomic<pid_t> said_to_be_stopped_ = 0;
+  pid_t stopped_group_ = 0;  // the command's, which may have left `group_`
   Worker writer_{Worker::Start::later};
   std::atomic<bool> is_writing_ = false, is_finishing_ = false;
   std::atomic<uint64_t> writes_ = 0;

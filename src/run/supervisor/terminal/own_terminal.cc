@@ -10,6 +10,7 @@
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
+#include "run/supervisor/stops.h"
 
 namespace ahead::run {
 namespace {
@@ -157,7 +158,10 @@ void OwnTerminal::start_session(pid_t front, pid_t front_group, Child child) {
   if (child == Child::supervisor) return;
   // Ctrl-Z stops only a group that has a parent in another, as the supervisor is.
   end_with_parent(leader);
-  stand_for_child([](const siginfo_t&) { ::setpgid(0, 0); });
+  stand_for_child([front](const siginfo_t& info) {
+    ::setpgid(0, 0);
+    if (info.si_signo == SIGCHLD) ::sigqueue(front, SIGCHLD, {.sival_int = info.si_pid});
+  });
 }
 
 std::vector<int> OwnTerminal::descriptors() const {
@@ -190,6 +194,13 @@ bool OwnTerminal::has_reached_command(const signalfd_siginfo& info) const {
   const bool is_for_group = info.ssi_signo == SIGINT || info.ssi_signo == SIGQUIT ||
                             (info.ssi_signo == SIGHUP && ::getsid(0) != ::getpid());
   return info.ssi_code == SI_KERNEL && is_for_group;
+}
+
+void OwnTerminal::stop_like(pid_t command) const {
+  if (copier_) return copier_->stop_like(command);
+  const Result<Fd> terminal = open_file("/dev/tty", O_RDONLY | O_NONBLOCK);
+  if (terminal && ::tcgetpgrp(terminal->get()) == ::getpgrp() && is_still_stopped(command))
+    ::raise(SIGTSTP);
 }
 
 void OwnTerminal::close(bool is_asked_for) {
