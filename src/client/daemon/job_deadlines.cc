@@ -75,6 +75,7 @@ std::optional<Expiry> JobDeadlines::expiry_for(const Batch& batch, std::optional
 
 size_t JobDeadlines::window_for(StreamId stream, Time round_trip) {
   if (!jobs_.contains(stream)) return SIZE_MAX;
+  if (!has_measured_link_) return kLeastWindow;
   return std::max<size_t>(kLeastWindow, first_life(round_trip) / 2 / time_per_kib_ * kKiB);
 }
 
@@ -88,6 +89,7 @@ bool JobDeadlines::note_verdict(const Verdict& verdict) {
     job.last_wait = std::min(Clock::now() - sending.sent, 4 * (sending.expired_by - sending.sent));
     const Clock::duration queueing =
         std::max(job.last_wait - sending.round_trip, job.last_wait / 8);
+    has_measured_link_ |= sending.queued_bytes >= kLeastWindow;
     if (sending.queued_bytes >= kLeastWindow)
       time_per_kib_ = std::max(queueing / static_cast<int64_t>(sending.queued_bytes / kKiB),
                                Clock::duration(1));

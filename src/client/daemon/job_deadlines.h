@@ -88,6 +88,7 @@ class JobDeadlines {
   std::map<StreamId, Job> jobs_;
   // A guess at first, which is a link of 20 Mbit/s. A wrong one costs only a second sending.
   Clock::duration time_per_kib_ = std::chrono::microseconds(400);
+  bool has_measured_link_ = false;
 };
 
 }  // namespace ahead::client
