@@ -1,7 +1,7 @@
 """A lab in which a group that the test never uses is down."""
 import subprocess
 
-from .job import Job, eventually
+from .job import eventually
 from .lab import BIN, Lab
 
 
@@ -10,7 +10,7 @@ def is_in_trouble(client):
 
 
 class LabBesideOutage(Lab):
-    """Server 1 is healthy. On each client a program waits for the volume `.down`, whose only server has been killed."""
+    """Server 1 is healthy. On each client a job waits for the volume `.down`, whose only server has been killed."""
 
     def __init__(self, servers=1, **options):
         super().__init__(servers=2, groups=2, **options)
@@ -29,6 +29,6 @@ class LabBesideOutage(Lab):
 
     def client(self, *arguments, **options):
         client = super().client(*arguments, **options)
-        self.adopt(Job(f"exec mkdir {client.mount}/.down/new", self.scratch))
+        client.start("mkdir .down/new")
         eventually(lambda: is_in_trouble(client))
         return client

@@ -83,7 +83,6 @@ def test_a_lost_lock_keeps_nobody_but_its_holder_from_the_file(centre, gateway, 
     assert seen == ["locked", "text"]
 
 
-@pytest.mark.known_bug("kernel4", controls=("within a folder",), race=True)
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("target", ["far/b", "far/a"], ids=["between folders", "within a folder"])
 def test_a_file_moves_between_folders_while_a_move_waits_for_another_group(lab, centre, gateway, target):

@@ -39,6 +39,7 @@ Status get_list(Request& request, Ino ino, ListKind kind, size_t room) {
 }
 
 Status get_one(Request& request, fuse_ino_t node, const char* name, size_t room) {
+  if (MountState::is_exported) AHEAD_TRY(request.note_repeatable());
   if (const auto kind = list_kind_of(name); kind && node != kByInodeNode)
     return get_list(request, ino_of(node), *kind, room);
   // The kernel asks for security.capability before each write.
