@@ -84,7 +84,7 @@ def test_a_file_larger_than_the_cache(lab):
 def test_sparse_files(lab):
     fd, far, block = os.open(lab.client("client").mount / "f", os.O_CREAT | os.O_RDWR), 1 << 40, 65536
     os.pwrite(fd, b"x" * 3 * block, far)
-    os.posix_fallocate(fd, 0, 2 * far)
+    os.posix_fallocate(fd, far - block, 5 * block), os.posix_fallocate(fd, 2 * far - block, block)
     local(f"fallocate --punch-hole -o {far + block} -l {block} /proc/{os.getpid()}/fd/{fd}")
     edges = [0]
     for whence in [os.SEEK_DATA, os.SEEK_HOLE] * 2:
