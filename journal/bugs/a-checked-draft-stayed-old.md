@@ -23,3 +23,7 @@ draft was renamed first. The two halves of P32 conflict there. A source that was
 walks the unconfirmed writes since the draft's; that was not timed.
 
 **Test.** `test_a_draft_that_is_checked_and_renamed_late_is_newer_than_what_was_built_meanwhile`.
+
+**Tried later.** Letting the sequencer touch the draft, and carrying the unseen edits after it, ends the case of the older log. But
+`test_a_rename_keeps_the_time_of_its_file` then fails, since it makes the same calls (write, look, edit another file, rename late) and needs the
+time that it saw to stay. No one time is both unchanged and later than the colleague's build, so one half of P32 must give way. It was not kept.

@@ -8,6 +8,7 @@ newer, if `src` was another volume.
 
 **Cause.** From reading the code: `UnseenTimes::carry()` moves the draft's time, but skips the later files of other volumes.
 
-**Fix.** None yet. Carry those too, or stop at them as at a time that has been seen.
+**Fix.** They are carried too, in a batch for their volume, to which the stream's floor follows. The process's checkpoint does not serve beyond that
+boundary, so such a carrier is no guess, and is dropped if the servers refuse it. It costs a batch for each change of volume among the carried files.
 
 **Test.** `test_a_draft_that_is_renamed_late_stays_older_than_a_later_edit_in_another_volume`.

@@ -41,7 +41,6 @@ def test_a_signal_to_all_that_pidof_finds_reaches_the_command(lab, name):
         assert job.wait() == -signal.SIGTERM
 
 
-@pytest.mark.known_bug("reout3", controls=("control",))
 @pytest.mark.parametrize("place", ["another volume", "control"])
 def test_a_draft_that_is_renamed_late_stays_older_than_a_later_edit_in_another_volume(lab, place):
     """P1, P32."""

@@ -1,6 +1,5 @@
 #include "run/runtime/vfs/late_times.h"
 
-#include "fs/volume.h"
 #include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/memo.h"
 #include "run/runtime/vfs/path.h"
@@ -65,18 +64,20 @@ class UnseenTimes {
     return most;
   }
 
-  void carry(size_t count, VolumeId volume) REQUIRES_JOB_LOCK {
+  // One in another volume begins a new batch, to which the stream's floor follows. That ends the
+  // use of the checkpoint, and a carrier that is no guess is dropped if the servers refuse it.
+  void carry(size_t count) REQUIRES_JOB_LOCK {
     while (count-- > 0) {
       const Inode& file = all_[count].node->now;
-      if (!all_[count].change->mutation.sets_mtime_to_now() || volume_of(file.ino) != volume)
-        continue;
+      if (!all_[count].change->mutation.sets_mtime_to_now()) continue;
       Plan plan;
       plan.touches[plan.touch_count++] = {.ino = file.ino, .role = Touch::Role::subject};
       const Mutation carrier{.verb = Verb::set_attributes,
                              .flags = Mutation::kCarriesTime,
                              .time = file.ctime,
                              .ino = file.ino};
-      record_change(actor(), carrier, plan).is_guess = true;
+      Change& change = record_change(actor(), carrier, plan);
+      change.is_guess = !change.is_undated;
     }
   }
 
@@ -139,7 +140,7 @@ void carry_published_times(Change& naming, Ino folder, std::string_view name) {
   const size_t count = unseen.count_through(node);
   if (count == 0 && node->now.is_file() && is_last_edit(*node))
     naming.mutation.flags &= ~Mutation::kCarriesTime;
-  unseen.carry(count, volume_of(folder));
+  unseen.carry(count);
 }
 
 }  // namespace ahead::run
