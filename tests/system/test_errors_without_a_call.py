@@ -80,3 +80,19 @@ def test_a_process_hears_that_a_colleague_has_just_used_up_the_quota(lab, megaby
                                    "os.write(file, b'first'), os.fsync(file), os.statvfs('.')", "os.write(file, b'x' * 5000)")
     change_unheard(office, centre, f"fallocate -l {(8 << 30) - 512} ballast", job)
     assert job.finish(timeout=60).output == "refused\n"
+
+
+DESTROYERS = {"unlink": "os.unlink('source')", "a child": "os.system('rm source')", "a plain program": "os.system('setpriv rm source')",
+              "in place": "os.write(os.open('source', os.O_WRONLY), bytes(9))"}
+
+
+@pytest.mark.parametrize("destroyer", DESTROYERS)
+def test_a_source_stays_if_the_stores_that_copied_it_are_refused_at_munmap(lab, destroyer):
+    """P22."""
+    office, centre = lab.client("office", user="4201:4201"), lab.client("centre", user="0:0")
+    centre.plain("chmod 777 .; mkdir -m 777 top")
+    office.plain("printf 'only copy' >source; truncate -s 9 top/copy")
+    job = start(lab, office.start, "pages = mmap.mmap(os.open('top/copy', os.O_RDWR), 0); pages[0]",
+                f"pages[:] = open('source', 'rb').read(); pages.close(); {DESTROYERS[destroyer]}")
+    centre.plain("chmod 700 top"), job.tell(), job.finish(125)
+    assert centre.plain("cat source").output == "only copy"

@@ -71,7 +71,6 @@ def test_a_new_process_does_not_get_the_id_of_a_living_thread(lab, header):
     assert stale.job.finish(timeout=110).output == ""
 
 
-@pytest.mark.known_bug("stress9", controls=["control"])
 @pytest.mark.parametrize("depth", [pytest.param(3, id="long"), pytest.param(1, id="control")])
 def test_a_job_starts_under_a_long_tmpdir(lab, depth):
     """P16: no job fails without a documented reason.

@@ -136,7 +136,6 @@ fcntl.flock(lock, fcntl.LOCK_EX), subprocess.run(["setpriv", "bash", "{work}"])"
     assert centre.plain("cat counter").output == "100\n"
 
 
-@pytest.mark.known_bug("outage8", controls=["control"])
 @pytest.mark.parametrize("ending", ["stop", "control"])
 def test_a_job_uses_a_socket_in_tmpdir_while_its_daemon_is_down(lab, ending):
     """P186, P146. `bind` gives ELOOP. The job's other calls there need no daemon.

@@ -92,7 +92,6 @@ while not os.path.exists("{stop}"):
         job.finish()
 
 
-@pytest.mark.known_bug("record1", controls=("control",))
 @pytest.mark.parametrize("target", ["file", "other"], ids=["one-file", "control"])
 def test_a_copy_within_a_file_outlasts_a_restart(lab, target):
     """P186: nobody else uses the share."""

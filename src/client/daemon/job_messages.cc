@@ -74,7 +74,7 @@ bool vet(const AskServers& ask) {
                     std::holds_alternative<FenceStream>(ask.question);
 }
 
-bool vet(const GuardedFolder& folder) { return folder.place.size() <= kMaxName; }
+bool vet(const GuardedFolder& folder) { return folder.place.size() < kMaxPath; }
 
 bool vet(const AskWarnings& wish) {
   return std::ranges::all_of(wish.facts,

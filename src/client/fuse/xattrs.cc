@@ -96,7 +96,7 @@ Status save(Request& request, Mutation change, std::optional<Guess> guess) {
   });
 }
 
-// For a user who may not read the others.
+// For a user who may not read the others, or whose guess of them has failed.
 Status put_blindly(Request& request, Ino ino, const char* name,
                    std::optional<std::string_view> value, int flags) {
   const XattrChange change{.name = name,
@@ -111,20 +111,21 @@ Status put_blindly(Request& request, Ino ino, const char* name,
 Status put_list(Request& request, Ino ino, ListKind kind, std::string_view list) {
   Share& share = request.mount.share;
   request.mount.handles.drain(ino);  // as for a chmod
-  for (Result<Inode> inode = inode_to_show(request, ino);; inode = share.inode(ino, true)) {
-    AHEAD_TRY(inode);
-    if (const int error = check_list_for(*inode, kind, list)) return Error{error};
-    if (kind == ListKind::defaults && !inode->is_folder()) return {};  // it removes nothing
-    const Status made =
-        save(request, change_of_list(*inode, kind, list), guess_about(*inode, Aspect::access));
-    if (made) return {};
-    // Servers before version 9 take it for an extended attribute, which no FIFO or socket may have.
-    if (made.error().code == EPERM && share.user().owns(*inode)) return Error{EOPNOTSUPP};
-    if (made.error().code != ERESTART) return Error{error_for_refused_list(made.error().code)};
-  }
+  const Result<Inode> inode = inode_to_show(request, ino);
+  AHEAD_TRY(inode);
+  if (const int error = check_list_for(*inode, kind, list)) return Error{error};
+  if (kind == ListKind::defaults && !inode->is_folder()) return {};  // it removes nothing
+  Status made =
+      save(request, change_of_list(*inode, kind, list), guess_about(*inode, Aspect::access));
+  if (!made && made.error().code == ERESTART)
+    made = save(request, setting_of_list(ino, kind, list), std::nullopt);
+  if (made) return {};
+  // Servers before version 9 take it for an extended attribute, which no FIFO or socket may have.
+  if (made.error().code == EPERM && share.user().owns(*inode)) return Error{EOPNOTSUPP};
+  return Error{error_for_refused_list(made.error().code)};
 }
 
-// They are stored together, so this starts again if another client has changed one meanwhile.
+// They are stored together, so if another client has changed one meanwhile, the servers must merge.
 Status put(Request& request, Ino ino, const char* name, std::optional<std::string_view> value,
            int flags) {
   if (const auto kind = list_kind_of(name))
@@ -144,6 +145,8 @@ Status put(Request& request, Ino ino, const char* name, std::optional<std::strin
     Status made = save(request, setting_of_all(ino, encode_xattrs(*all)),
                        guess_about(*inode, Aspect::access));
     if (made || made.error().code != ERESTART) return made;
+    made = put_blindly(request, ino, name, value, flags);
+    if (made || made.error().code != EACCES) return made;  // which older servers give
   }
 }
 

@@ -16,6 +16,7 @@
 #include "run/state/id_map.h"
 #include "run/state/local_locks.h"
 #include "run/state/looks.h"
+#include "run/state/lost_stores.h"
 #include "run/state/open_files.h"
 #include "run/state/overlay.h"
 #include "run/state/own_locks.h"
@@ -184,10 +185,6 @@ struct PatchedCode {
 struct Job {
   uint64_t undo_bytes() const { return journal.bytes() + checkpoint_bytes; }
   // Before it falls.
-  void note_lost_stores(Ino file, int error) REQUIRES_JOB_LOCK {
-    lost_stores.latest[lost_stores.count % std::size(lost_stores.latest)] = {file, error};
-    lost_stores.count++;
-  }
   void note_undo_peak() {
     statistics.peak_undo_bytes = std::max(statistics.peak_undo_bytes, undo_bytes());
   }
@@ -255,14 +252,11 @@ struct Job {
     Position began;  // no record of it is older
     uint32_t flags;  // of the piece that is being written: kUnfinished and kContinues
   } long_write;
-  // The latest times that the mount could not save stores to a mapped file.
   struct {
-    std::atomic<uint32_t> count;
-    struct {
-      Ino ino;
-      int error;
-    } latest[64];
-  } lost_stores;
+    Ino ino;
+    Position at;
+  } last_piece;  // of any such write, which may have returned since
+  LostStores lost_stores;
   Statistics statistics;
   struct statfs space;        // of the root volume, as last heard: see share_has_room()
   Time writes_refused_until;  // the servers have refused a write, so until then each one waits

@@ -153,7 +153,7 @@ void Regions::leave(Process& process) {
   if (mount != Process::kNoMount && (job().daemon.is_away || mount != job().daemon.mounts)) {
     for (const Hold& hold : process.holds) {
       if (hold.description->mapped != Ino::none)
-        job().note_lost_stores(hold.description->mapped, ENOTCONN);
+        job().lost_stores.add({hold.description->mapped, ENOTCONN, true});
     }
   }
   if (all_.empty()) return;

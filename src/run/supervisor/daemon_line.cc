@@ -95,6 +95,9 @@ std::optional<ToJob> DaemonLine::receive() {
   job().daemon.is_away = is_down_ = true;
   if (const JobLock lock; has_gone) remind_mappers();
   Parting parting{client_.mount, client_.hello, client_.welcome, !has_gone};
+  if (const JobLock lock;
+      job().long_write.real_pid || job().last_piece.at > job().journal.confirmed)
+    parting.long_write = job().last_piece.ino;
   // Their verdicts would tell the job nothing.
   std::erase_if(unanswered_, [](const Unanswered& one) { return one.is_doomed; });
   for (const Unanswered& one : unanswered_)

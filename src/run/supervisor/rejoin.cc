@@ -48,13 +48,16 @@ Result<Answer> ask(Rejoined& joined, const ToDaemon& question) {
 }
 
 Status settle_batches(const Parting& parting, Rejoined& joined) {
-  std::set<VolumeId> fenced;
-  uint64_t last_saved = 0;
+  std::set<VolumeId> unsettled;
+  // The new stream can go on with that write only once the old one is fenced.
+  if (parting.long_write != Ino::none) unsettled.insert(volume_of(parting.long_write));
   for (const auto& batch : parting.unanswered) {
-    const std::optional<VolumeId> volume = volume_changed_by(*batch);
-    if (!volume || !fenced.insert(*volume).second) continue;
+    if (const std::optional<VolumeId> volume = volume_changed_by(*batch)) unsettled.insert(*volume);
+  }
+  uint64_t last_saved = 0;
+  for (const VolumeId volume : unsettled) {
     const auto reply =
-        ask<Reply>(joined, AskServers{FenceStream{root_of(*volume), parting.welcome.stream}});
+        ask<Reply>(joined, AskServers{FenceStream{root_of(volume), parting.welcome.stream}});
     AHEAD_TRY(reply);
     if (reply->error == EPROTONOSUPPORT)
       return Error{

@@ -18,6 +18,7 @@ struct Parting {
   JobWelcome welcome;
   bool is_fenced = false;  // The daemon has not gone, but has said that none of these was saved.
   std::vector<std::shared_ptr<const Batch>> unanswered;  // in order
+  Ino long_write{};  // the file of one whose last piece may not have been saved
 };
 
 struct Rejoined {

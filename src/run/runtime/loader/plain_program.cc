@@ -12,6 +12,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/loader/attributes.h"
+#include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/sessions.h"
@@ -120,6 +121,7 @@ long become_real(PlainKind kind, const char* const* arguments, WorkingFolder& cw
   AHEAD_PASS(stop_relaying_copies());
   AHEAD_PASS(wait_until_files_committed(kReason));
   if (job().copied.first_lost != 0) die(kRelayedOutputLost);
+  AHEAD_PASS(save_all_stores());
   if (cwd.ino != Ino::none) AHEAD_PASS(await_daemon());
   return redeliver_all_signals();
 }

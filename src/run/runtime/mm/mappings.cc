@@ -12,6 +12,8 @@ namespace {
 
 using State = Mapping::State;
 
+constexpr const char* kCannotSave = "cannot save what was stored in a mapped file";
+
 // Rises with every write that the job makes.
 uint64_t count_of_writes() {
   return 1 + job().journal.last_change + job().journal.last_local + job().unseen_writes;
@@ -81,10 +83,11 @@ void save_real_stores(const SyscallArgs& call) {
     do saved = sync_mapping(mapping.start, mapping.length, MS_SYNC);
     while (saved == -EINTR);
     if (saved == 0 || saved == -ENOMEM) continue;
-    mapping.has_told_of_loss = is_about_file;
     const JobLock lock;
-    job().note_lost_stores(mapping.ino, static_cast<int>(-saved));
+    job().lost_stores.add({mapping.ino, static_cast<int>(-saved), !mapping.has_told_of_loss});
   }
+  if (is_about_file && call.number != SYS_close && lost_stores_of(file) < 0)
+    note_told_of_loss(file.ino);
 }
 
 // The lock may be on local disk, or a child may have taken it, as `flock 9` does for a shell.
@@ -106,6 +109,18 @@ bool may_destroy(const SyscallArgs& call) {
   return std::ranges::count(kCalls, call.number) > 0;
 }
 
+// Logs and new files are spared, so that the program can say what has failed.
+bool may_overwrite(const SyscallArgs& call) {
+  constexpr long kWrites[] = {SYS_write,   SYS_writev,   SYS_pwrite64,
+                              SYS_pwritev, SYS_pwritev2, SYS_sendfile};
+  const bool copies = call.number == SYS_splice || call.number == SYS_copy_file_range;
+  const bool maps = call.number == SYS_mmap && call.arguments[3] & MAP_SHARED;
+  if (!copies && !maps && std::ranges::count(kWrites, call.number) == 0) return false;
+  const int fd = static_cast<int>(call.arguments[maps ? 4 : copies ? 2 : 0]);
+  const Descriptor& file = descriptor(fd);
+  return is_file(fd) && file.may_write() && !file.was_created && !(file.flags() & O_APPEND);
+}
+
 // The lowest beyond `last` that another process may have stored to, or none.
 Ino next_file_of_other_mappers(Ino last) {
   Ino next = Ino::none;
@@ -124,7 +139,7 @@ Ino next_file_of_other_mappers(Ino last) {
 }  // namespace
 
 long lost_stores_of(const Descriptor& file) {
-  auto& [count, latest] = job().lost_stores;
+  auto& [count, untold, latest] = job().lost_stores;
   if (file.kind != Descriptor::Kind::share || file.earlier_losses == count) return 0;
   const JobLock lock;
   for (uint32_t i = file.earlier_losses; i < count; i++) {
@@ -140,7 +155,7 @@ void mappings_before_call(const SyscallArgs& call) {
   table.has_made_call |= call.number != SYS_futex;
   follow_mount();
   heed_recalls();
-  if (table.summary.has_real_share_files) save_real_stores(call);
+  if (table.summary.has_real_share_files || job().lost_stores.untold) save_real_stores(call);
 }
 
 void mappings_after_call(const SyscallArgs& call) {
@@ -187,20 +202,32 @@ long save_mapped_file(Ino ino) {
   }
 }
 
+void note_told_of_loss(Ino file) {
+  for (Mapping& mapping : all_mappings()) mapping.has_told_of_loss |= mapping.ino == file;
+  const JobLock lock;
+  job().lost_stores.note_told(file);
+}
+
 long save_stores_before(const SyscallArgs& call) {
-  constexpr const char* kWhy = "cannot save what was stored in a mapped file";
-  if (!job().overlay.has_mappings() || !may_destroy(call)) return 0;
+  if (job().lost_stores.untold && may_overwrite(call)) die(kCannotSave);
+  const bool may_have_stores = job().overlay.has_mappings() || job().lost_stores.untold;
+  return may_have_stores && may_destroy(call) ? save_all_stores() : 0;
+}
+
+long save_all_stores() {
+  if (job().lost_stores.untold) die(kCannotSave);
+  if (!job().overlay.has_mappings()) return 0;
   for (const Mapping& mapping : all_mappings()) {
     if (!mapping.is_on_mount() || !mapping.was_writable) continue;
     const long saved = sync_mapping(mapping.start, mapping.length, MS_SYNC);
     if (saved == -EINTR) return kRestart;
     // One that msync has told may be removing its own broken copy.
-    if (saved < 0 && !mapping.has_told_of_loss) die(kWhy);
+    if (saved < 0 && !mapping.has_told_of_loss) die(kCannotSave);
   }
   for (Ino ino{}; (ino = next_file_of_other_mappers(ino)) != Ino::none;) {
     const long saved = save_mapped_file(ino);
     if (saved == kRestart || saved == -EINTR) return kRestart;
-    if (saved < 0) die(kWhy);
+    if (saved < 0) die(kCannotSave);
   }
   return 0;
 }

@@ -31,6 +31,10 @@ void mappings_after_call(const SyscallArgs& call);
 // Before a call that may destroy an original, on any disk: its copy may be in a mapping of any of
 // the job's processes. The job ends if those stores cannot be saved.
 long save_stores_before(const SyscallArgs& call);
+// The same, whatever comes next, as when a plain program starts.
+long save_all_stores();
+// msync or fsync has failed for this file: see run/state/lost_stores.h.
+void note_told_of_loss(Ino file);
 // As fsync, for a file that the job has mapped.
 long save_mapped_file(Ino ino);
 // Before a lock on the share is given up: stores to real mappings are saved.

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/syscalls/change.h"
 #include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/names.h"
@@ -121,8 +122,10 @@ long sys_utime(const char* path, const utimbuf* times) {
 
 long change_bytes(const SyscallArgs& call, Mutation mutation) {
   const long result = job().overlay.is_paged(mutation.ino) ? kUseMount : mutate(mutation);
-  return result == kUseMount ? pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file")
-                             : result;
+  if (result != kUseMount) return result;
+  return outlast_outage(mutation.ino, [&] {
+    return pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file");
+  });
 }
 
 long SeekableOps::truncate(int fd, int64_t size) const {

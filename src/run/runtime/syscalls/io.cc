@@ -254,6 +254,23 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
   return written;
 }
 
+// The ranges must not overlap, once the count has been cut at the file's end.
+long copy_within_file(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count) {
+  if ((from_offset && !writable(from_offset)) || (to_offset && !writable(to_offset)))
+    return -EFAULT;
+  uint64_t source = from_offset ? *from_offset : 0, target = to_offset ? *to_offset : 0;
+  if (!from_offset) AHEAD_PASS(current_offset(from, source));
+  if (!to_offset) AHEAD_PASS(current_offset(to, target));
+  const uint64_t later = std::max(source, target);
+  if (later + count < later) return -EOVERFLOW;
+  if (later > INT64_MAX) return -EINVAL;
+  if (char byte; later - std::min(source, target) < count) {
+    const long got = read_at(from, {&byte, 1}, later);
+    if (got != 0) return got > 0 ? -EINVAL : got;
+  }
+  return copy(from, from_offset, to, to_offset, count);
+}
+
 // Empty if it is anything else. It must not be a folder.
 FileId id_of_regular_file(int fd) {
   const Descriptor& file = descriptor(fd);
@@ -529,6 +546,8 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
   if ((!is_file(from) || !is_file(to)) && from_id.device != to_id.device) return -EXDEV;
   if (!is_file(from) && has_shared_offset(to) && !to_offset && from_id != to_id)
     return copy_from_outside(from, from_offset, to, count);
+  if (from_id == to_id && source.kind == Kind::share && target.kind == Kind::share)
+    return copy_within_file(from, from_offset, to, to_offset, count);
   // The kernel knows whether the ranges overlap.
   if (from_id == to_id || !is_file(from) || target.kind == Kind::outside)
     return copy_in_kernel(

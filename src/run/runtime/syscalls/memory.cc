@@ -415,8 +415,10 @@ long sys_msync(const SyscallArgs& call) {
   long result = call_now(call);
   if (result == -ENOTCONN || result == -ECONNABORTED)
     result = sync_mapping(start, call.arguments[1], static_cast<int>(call.arguments[2]));
-  for (Mapping& mapping : mappings_in(start, call.arguments[1]))
-    mapping.has_told_of_loss |= result < 0;
+  if (result == 0 || result == kRestart || result == -EINVAL || result == -ENOMEM) return result;
+  for (const Mapping& mapping : mappings_in(start, call.arguments[1])) {
+    if (mapping.is_on_mount()) note_told_of_loss(mapping.ino);
+  }
   return result;
 }
 

@@ -43,8 +43,10 @@ bool read_socket_path(long pointer, size_t length, SocketPath& path) {
 }
 
 // Afterwards the kernel follows the path as the job would.
-long prepare_path(const char* path) {
+long prepare_path(const char* path, const Target& target) {
   AHEAD_PASS(wait_until_files_committed("a socket"));
+  // The way to a guarded $TMPDIR leads through the daemon's gate.
+  if (target.in_share || target.zone == Zone::temporary) AHEAD_PASS(await_daemon());
   return path[0] == '/' ? 0 : enter_real_cwd();
 }
 
@@ -55,7 +57,7 @@ long prepare_address(long pointer, size_t length) {
   // Every look-up of a user first tries a daemon that is seldom there. That need not wait.
   Target target;
   AHEAD_PASS(find(AT_FDCWD, path, 0, target));
-  return prepare_path(path);
+  return prepare_path(path, target);
 }
 
 // From now on somebody outside may be able to tell when the socket is closed.
@@ -69,7 +71,7 @@ void note_peer(int fd) {
 long bind_to_path(const SyscallArgs& call, const char* path) {
   Target target;
   AHEAD_PASS(resolve_name(AT_FDCWD, path, target));
-  AHEAD_PASS(prepare_path(path));
+  AHEAD_PASS(prepare_path(path, target));
   note_peer(static_cast<int>(call.arguments[0]));
   return !target.in_share && is_own_or_declared(target.zone)
              ? change_names_now(std::array{&target}, call, "a socket")

@@ -2,6 +2,7 @@
 
 #include "fs/volume.h"
 #include "run/runtime/kernel/exit_hold.h"
+#include "run/runtime/kernel/originals.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/late_times.h"
@@ -16,12 +17,12 @@ class GuessingView final : public View {
   explicit GuessingView(bool insist) : insist_(insist) {}
 
   int get(Ino ino, Aspect relied_on, Inode& inode) override REQUIRES_JOB_LOCK {
-    return -(is_contended(key_of(ino, relied_on)) ? kUseMount
+    return -(is_contended(key_of(ino, relied_on)) ? kIsContended
                                                   : read_and_guess_locked(ino, relied_on, inode));
   }
   int find(Ino folder, std::string_view name, Ino& found) override REQUIRES_JOB_LOCK {
     return -(is_contended(key_of(folder, name))
-                 ? kUseMount
+                 ? kIsContended
                  : look_up_and_guess_locked(folder, name, name, found));
   }
   int parent_of(Ino folder, Ino& parent) override REQUIRES_JOB_LOCK {
@@ -32,7 +33,7 @@ class GuessingView final : public View {
   }
 
  private:
-  bool is_contended(Key key) const { return !insist_ && must_ask(key); }
+  bool is_contended(Key key) const { return insist_ ? job().contended.has(key) : must_ask(key); }
 
   bool insist_;
 };
@@ -151,6 +152,51 @@ bool is_anothers_long_write() REQUIRES_JOB_LOCK {
   return writer && !is_own_long_write() && job().processes.find_real(writer);
 }
 
+// What any change must wait for, guessed or not. A creation gets its inode number.
+long prepare(Mutation& mutation) REQUIRES_JOB_LOCK {
+  if (const long refusal = take_refusal(mutation)) {
+    thread().is_worth_a_new_walk |= refusal == -ESTALE;
+    return refusal;
+  }
+  if (job().writes_refused_until && may_take_room(mutation)) AHEAD_PASS(wait_if_short_of_room());
+  if (mutation.changes_bytes()) AHEAD_PASS(await_long_write(mutation.ino));
+  if (mutation.verb != Verb::create) return 0;
+  mutation.ino = job().inos.peek();
+  if (mutation.ino == Ino::none) return need_progress("inode numbers");
+  mutation.ino = in_volume(volume_of(mutation.folder), static_cast<uint64_t>(mutation.ino));
+  return 0;
+}
+
+// Journals the change, with the guess that the servers will allow it.
+long record(Mutation& mutation, const Plan& planned, Change*& change) REQUIRES_JOB_LOCK {
+  AHEAD_PASS(admit_change(mutation, planned));
+  if (!actor().may_guess()) return need_checkpoint();
+  if (!job().looks.dates_batches && mutation.verb != Verb::create && mutation.verb != Verb::lock)
+    AHEAD_PASS(require_exit_hold());
+  AHEAD_PASS(adopt_inodes(planned));
+  if (mutation.verb == Verb::create) job().inos.current.next++;
+  mutation.time = share_time();
+  change = &record_change(actor(), mutation, planned);
+  change->is_guess = true;
+  // It may be an inherited file, whose links or mode the kernel no longer remembers rightly.
+  for (const Touch& touch : std::span(planned.touches, planned.touch_count)) {
+    if (job().overlay.is_mapped(touch.ino)) job().has_output_on_share = true;
+  }
+  return 0;
+}
+
+// What a lock or a change of bytes does depends on no fact. So if the right to it keeps changing,
+// that is left for the servers to judge.
+long make_plan(const Mutation& mutation, bool insist, Plan& planned) REQUIRES_JOB_LOCK {
+  GuessingView view(insist);
+  const long result = -plan(view, job().settings.user, mutation, planned);
+  if (result != kIsContended) return result;
+  if (mutation.verb == Verb::lock) return 0;
+  TrustingView trusting;
+  return mutation.changes_bytes() ? -plan(trusting, job().settings.user, mutation, planned)
+                                  : kIsContended;
+}
+
 }  // namespace
 
 // Once a long write is in two batches, the server keeps its file for this job. If the job's next
@@ -171,55 +217,58 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
   const std::optional<uint32_t> group = mutation.verb == Verb::create ? own_group() : std::nullopt;
   if (mutation.verb == Verb::set_attributes && mutation.has(Mutation::kSetGid))
     note_named(mutation.gid);
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Description* const owner = mutation.verb == Verb::lock ? find_lock_owner(mutation) : nullptr;
     if (owner && owner->frozen_after) return require_offset(*owner);
     if (owner && owner->has_given_up_locks()) return kLocksAreKernels;
     if (OwnLocks::Held* held =
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
       return held->stamp.observe(actor()) ? -EAGAIN : need_checkpoint();
-    AHEAD_PASS(take_refusal(mutation));
-    if (job().writes_refused_until && may_take_room(mutation)) AHEAD_PASS(wait_if_short_of_room());
-    if (mutation.changes_bytes()) AHEAD_PASS(await_long_write(mutation.ino));
-    if (mutation.verb == Verb::create) {
-      mutation.ino = job().inos.peek();
-      if (mutation.ino == Ino::none) return need_progress("inode numbers");
-      mutation.ino = in_volume(volume_of(mutation.folder), static_cast<uint64_t>(mutation.ino));
-    }
+    AHEAD_PASS(prepare(mutation));
     if (Inode inode; access_version) {
       AHEAD_PASS(read_unguessed_locked(mutation.ino, inode));
       if (inode.access_version != access_version) return kRestart;
     }
-    GuessingView view(insist);
     Plan planned;
-    // open() has just asked the server for a right that keeps changing, and a guess of it would
-    // fail.
-    TrustingView trusting;
-    const bool just_asked = insist && mutation.verb == Verb::resize &&
-                            job().contended.has(key_of(mutation.ino, Aspect::access));
-    AHEAD_PASS(-plan(just_asked ? static_cast<View&>(trusting) : view, job().settings.user,
-                     mutation, planned));
+    AHEAD_PASS(make_plan(mutation, insist, planned));
     if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;
-    AHEAD_PASS(admit_change(mutation, planned));
-    if (!actor().may_guess()) return need_checkpoint();
-    if (!job().looks.dates_batches && mutation.verb != Verb::create && mutation.verb != Verb::lock)
-      AHEAD_PASS(require_exit_hold());
-    AHEAD_PASS(adopt_inodes(planned));
-    if (mutation.verb == Verb::create) job().inos.current.next++;
-    mutation.time = share_time();
-    Change& change = record_change(actor(), mutation, planned);
-    change.is_guess = true;
-    if (owner) owner->last_use = change.at;
-    // It may be an inherited file, whose links or mode the kernel no longer remembers rightly.
-    for (const Touch& touch : std::span(planned.touches, planned.touch_count)) {
-      if (job().overlay.is_mapped(touch.ino)) job().has_output_on_share = true;
-    }
+    Change* change;
+    AHEAD_PASS(record(mutation, planned, change));
+    if (owner) owner->last_use = change->at;
     if (group && job().settings.user.may_choose_group(*group)) give_to_group(mutation, *group);
-    if (planned.sets_name) carry_published_times(change, mutation.folder, mutation.name);
-    if (planned.sets_to_name) carry_published_times(change, mutation.to_folder, mutation.to_name);
+    if (planned.sets_name) carry_published_times(*change, mutation.folder, mutation.name);
+    if (planned.sets_to_name) carry_published_times(*change, mutation.to_folder, mutation.to_name);
     actor().depend_through(job().journal.tail());
     return 0;
   });
+  return result == kIsContended && !access_version ? mutate_unguessed(mutation) : result;
+}
+
+long mutate_unguessed(Mutation& mutation) {
+  const std::optional<uint32_t> group = mutation.verb == Verb::create ? own_group() : std::nullopt;
+  const bool regroups = group && job().settings.user.may_choose_group(*group);
+  Inode folder;
+  if (regroups) AHEAD_PASS(read_and_guess(mutation.folder, Aspect::access, folder));
+  AHEAD_PASS(wait_until_files_committed("a file that keeps changing"));
+  thread().cautious = true;
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Journal& journal = job().journal;
+    AHEAD_PASS(prepare(mutation));
+    // With no plan, nothing tells what it destroys, or which siblings' guesses it overtakes.
+    actor().antecedents.learn(
+        {.effect = std::max<Position>(journal.last_effect, journal.last_in_flight)});
+    actor().antecedents.streamed.learn(output_known_to_all());
+    Change* change;
+    AHEAD_PASS(record(mutation, {}, change));
+    if (regroups && !(folder.mode & S_ISGID))
+      record_change(actor(), regrouping_of(mutation, folder, *group), {}).is_guess = true;
+    actor().depend_through(journal.tail());
+    job().has_output_on_share = true;
+    // A sibling's later guess knows nothing of it, and must not fail its batch.
+    journal.close_batch_that_holds(change->at);
+    return 0;
+  }));
+  return await_verdict();
 }
 
 long LongWrite::claim(Ino file, bool is_first, bool is_last) {
@@ -301,6 +350,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
       Change& change = record_change(actor(), part, planned, through);
       change.is_guess = is_guess;
       if (is_guess) actor().depend_through(change.at);
+      if (piece) job().last_piece = {file.ino, change.at};
     }
     if (up_to_date && !thread().waits_at_end) file.validated = {inode.content_version, true};
     return finish();

@@ -9,10 +9,18 @@ namespace ahead::run {
 // What mutate() gives for a lock whose open file has been handed over while it was asked for.
 inline constexpr long kLocksAreKernels = -1102;
 
-// Fills in the time, and a creation's inode number. kUseMount if it relies on a fact that keeps
-// changing, unless it must `insist`. One that was worked out from its inode's `access_version`
-// starts over if that has moved on.
+inline constexpr long kIsContended = -1103;
+
+// Fills in the time, and a creation's inode number. kUseMount if only the mount can make it, unless
+// it must `insist`. If it relies on a fact that keeps changing, it is made unguessed. But one that
+// was worked out from its inode's `access_version` then gives kIsContended, and starts over if that
+// version has moved on.
 long mutate(Mutation& mutation, bool insist = false, std::optional<Version> access_version = {});
+
+// Waits for the job's other changes, sends this one with no guess, and waits for the verdict, which
+// is the call's result. So it ends however busy its files are, and outlasts outages and restarts as
+// any batch does. The overlay never has it. It is not for changes of bytes.
+long mutate_unguessed(Mutation& mutation);
 
 // Keeps other writers out from between the pieces of one write, while it lives: the job's own here,
 // and other clients' on the server (server/sequencer/long_writes.h).

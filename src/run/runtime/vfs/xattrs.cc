@@ -7,6 +7,7 @@
 #include "fs/cached_xattrs.h"
 #include "fs/foreign_xattrs.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/mutate.h"
 
@@ -130,6 +131,23 @@ long get_list(Target& target, ListKind kind, std::span<char> room) {
   return size == 0 ? -ENODATA : give_bytes(room, {buffer().data(), static_cast<size_t>(size)});
 }
 
+// The mount knows what to do about servers that are too old for it.
+long set_unguessed(Mutation change) {
+  const long result = holds_local_locks() ? kUseMount : mutate_unguessed(change);
+  return result == -EINVAL ? kUseMount : result;
+}
+
+// Sends an XattrChange, which the servers apply to whatever attributes the file has by then.
+long change_one_unguessed(Ino ino, std::string_view name,
+                          std::optional<std::span<const char>> value, int flags) {
+  Writer change{buffer().data()};
+  change.put(0), change.put(name), change.put(value.has_value());
+  if (value) change.put({value->data(), value->size()});
+  change.put((flags & XATTR_CREATE) != 0), change.put(!value || flags & XATTR_REPLACE);
+  return set_unguessed(
+      {.verb = Verb::set_xattrs, .ino = ino, .data = {buffer().data(), change.end}});
+}
+
 long change_list(Target& target, ListKind kind, std::span<const char> given) {
   AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
   // Another thread could change the program's own bytes after they have been checked.
@@ -140,7 +158,8 @@ long change_list(Target& target, ListKind kind, std::span<const char> given) {
   if (kind == ListKind::defaults && !target.inode.is_folder()) return 0;  // it removes nothing
   if (is_extended(list) && has_other_ids()) return kUseMount;
   Mutation change = change_of_list(target.inode, kind, list);
-  const long result = mutate(change, false, target.inode.access_version);
+  long result = mutate(change, false, target.inode.access_version);
+  if (result == kIsContended) result = set_unguessed(setting_of_list(target.inode.ino, kind, list));
   return result < 0 ? -error_for_refused_list(static_cast<int>(-result)) : result;
 }
 
@@ -191,7 +210,9 @@ long change_share_xattr(Target& target, const char* given,
   if (!target.inode.is_file() && !target.inode.is_folder()) return -EPERM;
   AHEAD_PASS(require(W_OK, target));
   if (name == kPrefix) return -EINVAL;
-  AHEAD_PASS(load(target, all));
+  const long loaded = load(target, all);
+  if (loaded == kUseMount) return change_one_unguessed(target.inode.ino, name, value, flags);
+  AHEAD_PASS(loaded);
 
   uint64_t others = 0;
   bool exists = false;
@@ -208,7 +229,9 @@ long change_share_xattr(Target& target, const char* given,
   Mutation mutation{.verb = Verb::set_xattrs,
                     .ino = target.inode.ino,
                     .data = {start, static_cast<size_t>(changed.end - start)}};
-  return mutate(mutation, false, target.inode.access_version);
+  const long result = mutate(mutation, false, target.inode.access_version);
+  return result == kIsContended ? change_one_unguessed(target.inode.ino, name, value, flags)
+                                : result;
 }
 
 }  // namespace ahead::run
