@@ -37,7 +37,6 @@ def test_opening_dev_stdout_gives_a_pipe_flags_of_its_own(lab, way):
     assert (job.output, job.errors) == ("3000000\n", "")
 
 
-@pytest.mark.known_bug("procs4", controls=["control"])
 @pytest.mark.parametrize("option", ["-t", "-St", "control"])
 def test_the_processor_time_of_a_wrong_guess_does_not_kill_the_true_run(lab, option):
     """P3, P4. Under `ulimit -t`, a process that spins because of a stale value reaches its limit while the link is down. It is
@@ -50,7 +49,6 @@ def test_the_processor_time_of_a_wrong_guess_does_not_kill_the_true_run(lab, opt
     assert (job.status, job.output) == (0, f"{NEW}\n"), job.errors
 
 
-@pytest.mark.known_bug("procs8", controls=["control"])
 @pytest.mark.parametrize("number, guess", [(15, "wrong"), (9, "wrong"), (15, "control")], ids=["SIGTERM", "SIGKILL", "control"])
 def test_ending_one_program_by_its_command_line_ends_no_other(lab, number, guess):
     """P1, P25. An outsider ends one of three programs by its command line, as `pkill -f` does. If the other two then turn out
@@ -79,7 +77,6 @@ print([one.wait() for one in all])""",
     assert job.output == f"[-{number}, 0, 0]\n", job.errors
 
 
-@pytest.mark.known_bug("procs12", controls=["control"])
 @pytest.mark.parametrize(
     "change, look",
     [
@@ -104,7 +101,6 @@ pause(), os.write(go, b"x"), time.sleep(2), print({look} == before), os.write(go
     assert job.output == "True\n"
 
 
-@pytest.mark.known_bug("procs13", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("flags", [["--chaos", "50"], []], ids=["rollbacks", "control"])
 def test_a_timer_that_is_set_once_rings_once(lab, flags):
@@ -118,7 +114,6 @@ def test_a_timer_that_is_set_once_rings_once(lab, flags):
     assert office.run(f"{lab.scratch}/timer", *flags).output == "0 of 1000 rang twice\n"
 
 
-@pytest.mark.known_bug("procs14", controls=["control"])
 @pytest.mark.parametrize("step", ['is_fresh(), open("log", "w").close()', "pass"], ids=["guesses", "control"])
 def test_a_timer_has_one_signal_pending_at_most(lab, step):
     """P27. POSIX queues one signal for each timer, and counts the rest as overruns. In a job each checkpoint adds one, with no
@@ -206,7 +201,6 @@ print(struct.unpack("iii", ours.recvmsg(1, 100)[1][0][2])[0] == child)"""), "con
     assert job.output == "True\n", job.errors
 
 
-@pytest.mark.known_bug("procs16", controls=["control"])
 @pytest.mark.parametrize("way", ["job", "control"])
 def test_epoll_takes_the_table_of_mounts(lab, way):
     """P1, P103. `epoll_ctl` gives EPERM in a job for every file of /proc and /sys, though Linux lets those be polled. So
@@ -248,7 +242,6 @@ print(memory[99], memory[100], os.fstat(file).st_size)"""), guess)
     assert job.output == "0 0 100\n", job.errors
 
 
-@pytest.mark.known_bug("procs5", controls=["control"])
 @pytest.mark.parametrize("start", ["0", "control"])
 def test_the_end_of_an_asynchronous_write_is_told_through_an_eventfd(lab, start):
     """P15, P27, P29. Linux AIO tells of completions through an eventfd (IOCB_FLAG_RESFD), as for QEMU's `aio=native` and

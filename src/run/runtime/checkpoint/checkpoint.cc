@@ -31,7 +31,8 @@ bool could_be_cloned() {
   const Program& mine = program();
   return !mine.unclonable && !mine.needs_real_process && !holds_local_locks() &&
          !mine.borrows_memory && mine.calls_outside == 0 && !thread().cautious &&
-         !controls_a_terminal() && !job().processes.are_pids_scarce();
+         !controls_a_terminal() && !job().processes.are_pids_scarce() &&
+         !has_processor_time_limit() && !timer_signals_could_pile_up();
 }
 
 bool can_be_cloned() {
@@ -52,6 +53,8 @@ class Uninherited {
     publish_actions();
     own_terminal_if_no_relay();
   }
+
+  bool is_current() const { return !timers_.may_have_rung(); }
 
  private:
   SavedTimers timers_;
@@ -75,8 +78,9 @@ bool could_revive_threads() {
 bool clone_into(Checkpoint& checkpoint) {
   AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
   Uninherited state;
-  const long pid =
-      freeze_other_threads() && could_revive_threads() ? clone_for(checkpoint.pid) : -EAGAIN;
+  const long pid = freeze_other_threads() && could_revive_threads() && state.is_current()
+                       ? clone_for(checkpoint.pid)
+                       : -EAGAIN;
   if (pid == 0) {
     const pid_t before = program().real_pid;
     park();

@@ -2,6 +2,7 @@
 
 #include "run/policy/checkpoints.h"
 #include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/waiting.h"
 
@@ -23,7 +24,8 @@ Checkpoint* reserve_child_checkpoint(Process& child, uint64_t bytes) {
   child.is_copy_of_parent = true;
   child.child_checkpoints_due = due;
   if (due == 0 || !is_plain() || job().processes.are_pids_scarce() ||
-      !parent_makes_checkpoint(job().settings.policies, job().has_spare_cores, bytes))
+      !parent_makes_checkpoint(job().settings.policies, job().has_spare_cores, bytes) ||
+      has_processor_time_limit())
     return nullptr;
   due--;
   Checkpoint* checkpoint = reserve_checkpoint(child, bytes + kProcessCost);

@@ -67,6 +67,39 @@ void SavedTimers::restore() {
   }
 }
 
+bool SavedTimers::may_have_rung() const {
+  if (saved_at_ == 0) return false;
+  const auto is_set = [](const timespec& span) { return span.tv_sec != 0 || span.tv_nsec != 0; };
+  for (int which = 0; which < 3; which++) {
+    itimerval now{};
+    if (timerisset(&intervals_[which].it_value) && !timerisset(&intervals_[which].it_interval) &&
+        sys(SYS_getitimer, which, &now) == 0 && !timerisset(&now.it_value))
+      return true;
+  }
+  for (size_t id = 0; id < program().timer_count; id++) {
+    itimerspec now{};
+    if (sys(SYS_timer_gettime, id, &now) == 0 && is_set(created_[id].it_value) &&
+        !is_set(now.it_value))
+      return true;
+  }
+  return false;
+}
+
+bool timer_signals_could_pile_up() {
+  for (size_t id = 0; id < program().timer_count; id++) {
+    const Timer& timer = program().timers[id];
+    // The first is libc's own, for SIGEV_THREAD, and a thread takes it as soon as it comes.
+    if (timer.deleted || timer.signal <= kFirstRealTimeSignal) continue;
+    itimerspec now{};
+    uint64_t pending = 0;
+    sys(SYS_timer_gettime, id, &now);
+    sys(SYS_rt_sigpending, &pending, sizeof pending);
+    if (now.it_interval.tv_sec || now.it_interval.tv_nsec || pending & bit_of(timer.signal))
+      return true;
+  }
+  return false;
+}
+
 long sys_set_timer(const SyscallArgs& call) {
   program().has_interval_timers = true;
   process().raised |= kTimerSignals;

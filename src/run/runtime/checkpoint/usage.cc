@@ -129,4 +129,10 @@ long sys_times(tms* times) {
   return sys(SYS_times, 0);
 }
 
+bool has_processor_time_limit() {
+  rlimit limit{};
+  sys(SYS_getrlimit, RLIMIT_CPU, &limit);
+  return limit.rlim_cur != RLIM_INFINITY;
+}
+
 }  // namespace ahead::run

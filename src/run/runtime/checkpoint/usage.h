@@ -30,4 +30,8 @@ long sys_clock_gettime(clockid_t clock, timespec* time);
 long sys_getrusage(int who, rusage* usage);
 long sys_times(tms* times);
 
+// Under `ulimit -t`, a wrong guess that spins would earn a signal that the true run must not get,
+// and which cannot be told from an outsider's. So such a process takes no checkpoints, and waits.
+bool has_processor_time_limit();
+
 }  // namespace ahead::run

@@ -99,10 +99,12 @@ void use_zygote(Checkpoint& checkpoint, Zygote& zygote, Handoff& start) {
   job().statistics.forks_spared += zygote.pid > 0;
 }
 
-bool fork_zygote(Zygote& zygote, void (*resume)(Handoff&)) {
+bool fork_zygote(Zygote& zygote, std::span<char> command_line, void (*resume)(Handoff&)) {
   const long pid = clone_for(zygote.pid);
-  if (pid == 0) serve(zygote, resume);
-  return pid > 0;
+  if (pid != 0) return pid > 0;
+  // Or `pkill -f` of its first user would find it, and so reach all the others.
+  std::ranges::fill(command_line, '\0');
+  serve(zygote, resume);
 }
 
 }  // namespace ahead::run

@@ -13,6 +13,6 @@ void use_zygote(Checkpoint& checkpoint, Zygote& zygote, Handoff& start);
 
 // Makes its clone; false if the kernel would not. To bring a process back, a child of the clone
 // calls `resume` with the checkpoint's `start`.
-bool fork_zygote(Zygote& zygote, void (*resume)(Handoff& start));
+bool fork_zygote(Zygote& zygote, std::span<char> command_line, void (*resume)(Handoff& start));
 
 }  // namespace ahead::run

@@ -27,13 +27,21 @@ void start_again(Handoff& handoff) {
   die("cannot start a program again after a rollback");
 }
 
+std::span<char> command_line(const InitialStack& stack) {
+  const std::string_view strings = stack.strings();
+  size_t size = 0;
+  for (auto left = stack.top[0]; left > 0; left--) size = strings.find('\0', size) + 1;
+  return {const_cast<char*>(strings.data()), size};
+}
+
 }  // namespace
 
 void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
   if (launch.program_fd < 0) return;
   if (program().touches_outside && holds_nothing_outside(launch.program_fd))
     program().touches_outside = false;
-  if (actor().may_guess() || job().processes.are_pids_scarce()) return;
+  if (actor().may_guess() || job().processes.are_pids_scarce() || has_processor_time_limit())
+    return;
   uint64_t pending = 0;
   sys(SYS_rt_sigpending, &pending, sizeof pending);
   const std::string_view strings = stack.strings();
@@ -56,7 +64,7 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
   }
   checkpoint->start->argument_count = stack.top[0];
   fill_handoff(*checkpoint->start, launch, strings);
-  if (found || fork_zygote(*checkpoint->zygote, start_again)) return;
+  if (found || fork_zygote(*checkpoint->zygote, command_line(stack), start_again)) return;
   const JobLock lock;
   actor().remove_checkpoint(*checkpoint);
 }

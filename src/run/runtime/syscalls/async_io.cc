@@ -16,6 +16,11 @@ long prepare(const iocb& request) {
   const int fd = static_cast<int>(request.aio_fildes);
   if (is_hidden(fd)) return -EBADF;
   AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
+  if (request.aio_flags & IOCB_FLAG_RESFD) {
+    const int counter = static_cast<int>(request.aio_resfd);
+    if (is_hidden(counter)) return -EBADF;
+    AHEAD_PASS(hand_over_descriptor(counter, Recipient::plain_program));
+  }
   const bool writes =
       request.aio_lio_opcode == IOCB_CMD_PWRITE || request.aio_lio_opcode == IOCB_CMD_PWRITEV;
   if (writes) AHEAD_PASS(stop_relaying_before_unseen_writes(fd));

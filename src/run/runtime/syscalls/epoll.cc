@@ -1,8 +1,12 @@
 #include "run/runtime/syscalls/epoll.h"
 
+#include <linux/magic.h>
+#include <sys/statfs.h>
+
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/syscalls/early_input.h"
+#include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/poll.h"
@@ -169,6 +173,15 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
   return static_cast<long>(filled);
 }
 
+// Unlike files on a disk, these may tell of changes, as /proc/self/mountinfo and cgroup.events do.
+bool is_kernel_table(int fd) {
+  constexpr long kSystems[] = {PROC_SUPER_MAGIC,    SYSFS_MAGIC,   CGROUP_SUPER_MAGIC,
+                               CGROUP2_SUPER_MAGIC, DEBUGFS_MAGIC, TRACEFS_MAGIC};
+  struct statfs system;
+  return descriptor(fd).kind == Kind::local && !descriptor(fd).is_folder &&
+         sys(SYS_fstatfs, fd, &system) == 0 && std::ranges::count(kSystems, system.f_type) > 0;
+}
+
 }  // namespace
 
 bool has_outside_members(int epoll) {
@@ -188,6 +201,7 @@ long sys_epoll_create1(int flags) {
 }
 
 long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
+  if (is_kernel_table(fd)) AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
   if (is_file(fd) || (descriptor(fd).kind == Kind::harmless && !is_random(fd))) return -EPERM;
   AHEAD_PASS(hand_over_epoll(fd));
   if (operation != EPOLL_CTL_DEL && readable(event) && event->events & EPOLLEXCLUSIVE) {

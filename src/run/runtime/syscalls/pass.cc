@@ -22,6 +22,7 @@
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/other_processes.h"
 #include "run/runtime/vfs/path.h"
 #include "run/runtime/vfs/streams.h"
 #include "wire/protocol/by_inode.h"
@@ -99,6 +100,21 @@ class StandIn {
   uint64_t offset_ = 0;
 };
 
+// Whether it only asks for something that a process may have set for itself on a guess.
+bool reads_settings(const SyscallArgs& call) {
+  constexpr long kCalls[] = {
+      SYS_getpriority,        SYS_ioprio_get,    SYS_sched_getaffinity,     SYS_sched_getparam,
+      SYS_sched_getscheduler, SYS_sched_getattr, SYS_sched_rr_get_interval, SYS_get_robust_list};
+  return std::ranges::count(kCalls, call.number) > 0 ||
+         (call.number == SYS_prlimit64 && call.arguments[2] == 0);
+}
+
+bool is_other_process_of_job(pid_t pid) {
+  if (pid <= 0 || find_thread(pid)) return false;
+  const JobLock lock;
+  return job().processes.find(pid) != nullptr;
+}
+
 // The arguments of a call, as the kernel needs them.
 class Translation {
  public:
@@ -111,7 +127,7 @@ class Translation {
     for (size_t i = 0, files = 0, paths = 0; i < roles_.size(); i++) {
       long& argument = call_.arguments[i];
       if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].prepare(argument));
-      if (roles_[i] == 'i') AHEAD_PASS(translate_pid(argument));
+      if (roles_[i] == 'i') AHEAD_PASS(translate_process(argument));
       if (roles_[i] == 'p' || roles_[i] == 'l') AHEAD_PASS(translate_path(i, targets_[paths++]));
     }
     return 0;
@@ -125,10 +141,21 @@ class Translation {
     for (StandIn& stand_in : stand_ins_) {
       if (const long error = stand_in.finish(); error < 0 && result >= 0) result = error;
     }
+    if (shown_pid_) AHEAD_PASS(depend_on_process(shown_pid_, shown_real_pid_));
     return result;
   }
 
  private:
+  long translate_process(long& argument) {
+    const auto pid = static_cast<pid_t>(argument);
+    AHEAD_PASS(translate_pid(argument));
+    if (reads_settings(call_) && is_other_process_of_job(pid)) {
+      shown_pid_ = pid;
+      shown_real_pid_ = static_cast<pid_t>(argument);
+    }
+    return 0;
+  }
+
   long translate_path(size_t i, Target& target) {
     long* base = i > 0 && roles_[i - 1] == 'd' ? &call_.arguments[i - 1] : nullptr;
     const auto* path = reinterpret_cast<const char*>(call_.arguments[i]);
@@ -146,6 +173,8 @@ class Translation {
   std::string_view roles_;
   StandIn stand_ins_[2];
   Target targets_[2];
+  pid_t shown_pid_ = 0;  // another process of the job, whose settings the call tells
+  pid_t shown_real_pid_ = 0;
 };
 
 // A copy to a file can wait only for a pipe, and so can a splice from one.

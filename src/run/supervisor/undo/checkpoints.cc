@@ -96,7 +96,9 @@ void Checkpoints::discard(Checkpoint& checkpoint) {
   Process& process = *checkpoint.process;
   process.remove_checkpoint(checkpoint);
   const bool is_over = !process.checkpoint && process.state != Process::State::running;
-  if (is_over && std::exchange(process.has_relay, false)) dismiss(process.pid);
+  if (!is_over || !std::exchange(process.has_relay, false)) return;
+  dismiss(process.pid);
+  dismissed_relays_.insert(process.pid);
 }
 
 void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
@@ -140,6 +142,7 @@ void Checkpoints::dismiss(pid_t pid) {
 
 std::vector<pid_t> Checkpoints::take_lingering(bool all) {
   if (all) lingering_.assign(dismissed_.begin(), dismissed_.end());
+  std::erase_if(lingering_, [&](pid_t pid) { return dismissed_relays_.contains(pid); });
   return std::exchange(lingering_, {});
 }
 
@@ -161,6 +164,7 @@ void Checkpoints::await_dismissed(pid_t pid) const {
 void Checkpoints::note_death(pid_t pid, bool by_signal) {
   if (const auto dead = dying_zygotes_.extract(pid))
     job().heap.destroy(*dead.mapped(), dead.mapped()->state_bytes);
+  dismissed_relays_.erase(pid);
   if (dismissed_.erase(pid) || !by_signal) return;
   job().zygotes.for_each([&](Zygote& zygote) {
     if (zygote.pid == pid) zygote.pid = Checkpoint::kDied;

@@ -35,6 +35,8 @@ class Checkpoints {
   void end_idle_zygotes() REQUIRES_JOB_LOCK;
 
   std::unordered_set<pid_t> dismissed_;
+  // No batch waits for these: a relay's exit may be held until a later batch is confirmed.
+  std::unordered_set<pid_t> dismissed_relays_;
   std::unordered_map<pid_t, Zygote*> dying_zygotes_;  // each may yet write to its record
   std::vector<pid_t> lingering_;
   std::vector<pid_t> doomed_;
