@@ -40,7 +40,7 @@ def changed(name, text):
         text = add_member(text, struct, "unknown to the release before")
     if name == "wire/protocol/version.h":
         text = replace_once(text, r"kNewestVersion = (\d+)", r"kNewestVersion = \1 + 1")
-    if name == "server/volumes/host.cc":  # 0.2 answered so, and a release that is not today's must be understood if it does
+    if name == "server/volumes/host_control.cc":  # 0.2 answered so, and any other release must be understood if it does
         text = replace_once(text, r"VolumeTable\{\.version = own->version\}", "VolumeTable{}")
     if name == "server/store/schema.h":
         text = add_member(text, "StreamRow", "")
