@@ -37,7 +37,6 @@ def test_a_program_hears_that_a_local_disk_has_failed_a_write_that_had_room(lab)
     assert job.finish(timeout=60).output == "refused\n"
 
 
-@pytest.mark.known_bug("B6", controls=["mount"], race=True)
 @pytest.mark.parametrize("case", ["mount", "first store", "later store"])
 def test_msync_says_that_stores_cannot_be_saved(lab, case):
     office, centre = lab.client("office", "20ms", user="4201:4201"), lab.client("centre", user="0:0")

@@ -104,6 +104,12 @@ class Daemon final : public Client {
     asio::post(io_,
                [this, lineage = lineage_of(thread), error] { jobs_.note_loss(lineage, error); });
   }
+  void note_lost_pages(Ino file, int error) override {
+    static std::mutex adding;
+    const std::lock_guard lock(adding);
+    const std::chrono::nanoseconds now = Clock::now().time_since_epoch();
+    engine_.leases().lost_pages().add(file, error, now.count());
+  }
   void serve_job(Fd socket, pid_t peer) override {
     asio::post(io_, [this, socket = std::move(socket), peer]() mutable {
       jobs_.serve({io_, asio::local::stream_protocol(), socket.release()}, peer);

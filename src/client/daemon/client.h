@@ -62,6 +62,8 @@ class Client {
   // A program on the mount has been told, in a way that it may not notice, that writes were lost.
   // So the jobs that it descends from must not end with 0.
   virtual void note_lost_writes(pid_t thread, int error) = 0;
+  // Jobs can know by the time that it returns: see wire/local/lost_pages.h.
+  virtual void note_lost_pages(Ino file, int error) = 0;
   // A connection from one of this user's processes, `peer`, to a shared host's socket.
   virtual void serve_job(Fd socket, pid_t peer) = 0;
 

@@ -74,6 +74,7 @@ Leases::Leases(asio::io_context& io, bool enabled, Fetcher& fetcher, LinkOf link
   note_clock_offset(0);
   for (auto& word : table_.unsaved.words) word = 0;
   for (auto& word : table_.mapped.words) word = 0;
+  table_.lost_pages.clear();
   if (!enabled) return;
   uses_file_ = Fd(memfd_create("ahead-lease-uses", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   const int file = uses_file_.get();

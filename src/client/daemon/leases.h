@@ -47,6 +47,7 @@ class Leases {
   void count_mapped_file(Ino file, int change) {
     table_.mapped.count(file, change, mapped_counts_);
   }
+  LostPages& lost_pages() { return table_.lost_pages; }
   void note_clock_offset(Time offset) { table_.clock_offset = offset; }
   void note_activity();
   // A program has had to ask the servers about the inode, or about a name in it.

@@ -188,6 +188,7 @@ std::optional<Status> OpenInode::report_loss_under(StreamId locks,
 }
 
 void OpenInode::note_lost_pages(HandleId handle, uint64_t earlier_losses, int error) {
+  share_.client().note_lost_pages(ino_, error);
   const Lock lock(mutex_);
   losers_.insert(handle);
   if (losses_ != earlier_losses) return;

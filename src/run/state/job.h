@@ -287,6 +287,7 @@ struct Job {
   DiskReserves reserves;
   UnlistedNames unlisted_names;
   UnlistedNames last_folder_names;  // see note_folder_name() in runtime/vfs/cwd.h
+  StoredFiles stored_files;
   Ino first_cwd;
   Path first_cwd_path;
   alignas(64) ShareMounts mounts;

@@ -9,8 +9,22 @@
 
 #include "fs/inode.h"
 #include "run/state/lock_annotations.h"
+#include "wire/local/lease_table.h"
 
 namespace ahead::run {
+
+// The files that the job has ever had mapped for writing. It takes no lock.
+struct StoredFiles {
+  void add(Ino file) {
+    if (filter.might_have(file)) return;
+    has_any = true;
+    for (const uint32_t bit : decltype(filter)::bits_of(file))
+      filter.words[bit / 64] |= uint64_t{1} << bit % 64;
+  }
+
+  std::atomic<bool> has_any;
+  FileFilter<1 << 16> filter;
+};
 
 struct LostStores {
   struct Loss {
@@ -29,7 +43,14 @@ struct LostStores {
       if (loss.ino == file) untold -= std::exchange(loss.is_untold, false);
     }
   }
+  void hear(const LostPages& news, const StoredFiles& ours) REQUIRES_JOB_LOCK {
+    const Time before = heard_through.exchange(news.last);
+    for (const LostPages::File& file : news.files) {
+      if (file.at > before && ours.filter.might_have(file.ino)) add({file.ino, file.error, true});
+    }
+  }
 
+  std::atomic<Time> heard_through;
   std::atomic<uint32_t> count, untold;
   Loss latest[64];
 };

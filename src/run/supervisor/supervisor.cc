@@ -466,7 +466,7 @@ void Supervisor::finish_command(const LinkReport& link) {
   account_.has_terminal = ::isatty(own_terminal().modes_fd());
   int status = status_;
   int loss = plain_programs_loss_;
-  if (const JobLock lock; job().lost_stores.count > 0) loss = job().lost_stores.latest[0].error;
+  if (const JobLock lock; job().lost_stores.untold > 0) loss = job().lost_stores.latest[0].error;
   if (status == 0 && loss != 0) {
     tell_user(lost_writes(loss).message);
     status = W_EXITCODE(125, 0);

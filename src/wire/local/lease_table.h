@@ -16,6 +16,7 @@
 
 #include "fs/volume.h"
 #include "wire/local/cache_view.h"
+#include "wire/local/lost_pages.h"
 
 namespace ahead::inline wire {
 
@@ -86,6 +87,7 @@ struct LeaseTable {
   alignas(64) Entry entries[kLeaseSlots];
   // See client/daemon/mapped_files.h. A false hit costs round trips, so it is large.
   FileFilter<1 << 16> mapped;
+  LostPages lost_pages;
 };
 
 // The mount, or one job.

@@ -130,17 +130,31 @@ void copy_stores(const Mapping& mapping, char* fresh, long file, size_t size) {
   sys(SYS_munmap, room, differed.size());
 }
 
-void move(const Mapping& mapping) {
+// Waits out an outage.
+long reopen(const Mapping& mapping, struct stat& status) {
   Path path;
   {
     const JobLock lock;  // or it would wait for the very move that this is part of
     set_path_by_inode(path, mapping.ino);
   }
-  const OwnedFd file(open_own(path.c_str(), (mapping.may_write ? O_RDWR : O_RDONLY) | kKeepsLocks));
-  // A file that has gone for good changes no more.
-  if (!mapping.may_write && (file.get() == -ENOENT || file.get() == -ESTALE)) return;
-  struct stat status;
-  if (sys(SYS_fstat, file.get(), &status) < 0) die(kCannotMap);
+  constexpr timespec kPause = to_span(100 * kMillisecond);
+  for (;; sys(SYS_nanosleep, &kPause, 0)) {
+    OwnedFd file(open_own(path.c_str(), (mapping.may_write ? O_RDWR : O_RDONLY) | kKeepsLocks));
+    if (file.get() == -EACCES && !mapping.was_writable)
+      file.reset(open_own(path.c_str(), O_RDONLY | kKeepsLocks));
+    const long result = file.get() < 0 ? file.get() : sys(SYS_fstat, file.get(), &status);
+    if (result != -EIO) return result < 0 ? result : file.keep();
+  }
+}
+
+void move(const Mapping& mapping) {
+  struct stat status {};
+  const OwnedFd file(reopen(mapping, status));
+  // Nothing newer can be had of a file that has gone or been closed to us. If it is this daemon
+  // that has gone, the mapping moves to the next.
+  constexpr long kMayStay[] = {-ENOENT, -ESTALE, -EACCES, -ENOTCONN, -ECONNABORTED};
+  if (!mapping.may_write && std::ranges::count(kMayStay, file.get()) > 0) return;
+  if (file.get() < 0) die(kCannotMap);
   const long fresh =
       sys(SYS_mmap, 0, mapping.length, mapping.was_writable ? PROT_READ | PROT_WRITE : PROT_READ,
           MAP_SHARED, file.get(), mapping.offset);

@@ -60,12 +60,31 @@ long await_held_writes() {
   return 0;
 }
 
-std::span<Mapping> mappings_ended_by(const SyscallArgs& call) {
+bool has_untold_loss() {
+  if (job().stored_files.has_any &&
+      lease_table().lost_pages.last != job().lost_stores.heard_through) {
+    const JobLock lock;
+    job().lost_stores.hear(lease_table().lost_pages, job().stored_files);
+  }
+  return job().lost_stores.untold > 0;
+}
+
+bool may_unlock_by_closing(const SyscallArgs& call) {
+  if (call.number == SYS_close_range) return true;
+  const bool replaces = call.number == SYS_dup2 || call.number == SYS_dup3;
+  if (!replaces && call.number != SYS_close) return false;
+  const Descriptor& file = descriptor(static_cast<int>(call.arguments[replaces]));
+  return ino_on_share(file) != Ino::none &&
+         (file.kind == Descriptor::Kind::inherited || job().locks.may_hold_any());
+}
+
+// Those that the call ends, or that a lock which it ends may stand for.
+std::span<Mapping> mappings_to_save_before(const SyscallArgs& call) {
   const bool replaces = call.number == SYS_mmap && call.arguments[3] & MAP_FIXED;
   if (call.number == SYS_munmap || replaces)
     return mappings_in(reinterpret_cast<char*>(call.arguments[0]), call.arguments[1]);
   const bool ends = call.number == SYS_exit_group || call.number == SYS_execve ||
-                    call.number == SYS_execveat ||
+                    call.number == SYS_execveat || may_unlock_by_closing(call) ||
                     (call.number == SYS_exit && !program().is_threaded());
   return ends && !program().borrows_memory ? all_mappings() : std::span<Mapping>();
 }
@@ -76,9 +95,10 @@ void save_real_stores(const SyscallArgs& call) {
   const Descriptor& file = descriptor(static_cast<int>(call.arguments[0]));
   const bool is_about_file = call.number == SYS_fsync || call.number == SYS_fdatasync ||
                              (call.number == SYS_close && file.may_write());
-  for (Mapping& mapping : is_about_file ? all_mappings() : mappings_ended_by(call)) {
+  const bool is_only_that = is_about_file && !may_unlock_by_closing(call);
+  for (Mapping& mapping : is_about_file ? all_mappings() : mappings_to_save_before(call)) {
     if (!mapping.is_on_mount() || !mapping.was_writable) continue;
-    if (is_about_file && mapping.ino != file.ino) continue;
+    if (is_only_that && mapping.ino != file.ino) continue;
     long saved;
     do saved = sync_mapping(mapping.start, mapping.length, MS_SYNC);
     while (saved == -EINTR);
@@ -130,6 +150,7 @@ Ino next_file_of_other_mappers(Ino last) {
     if (is_us || other.mount_of_stores == Process::kNoMount) return;
     for (const Hold& hold : other.holds) {
       const Ino ino = hold.description->mapped;
+      if (!job().stored_files.filter.might_have(ino)) continue;
       if (ino > last && (next == Ino::none || ino < next)) next = ino;
     }
   });
@@ -139,9 +160,13 @@ Ino next_file_of_other_mappers(Ino last) {
 }  // namespace
 
 long lost_stores_of(const Descriptor& file) {
-  auto& [count, untold, latest] = job().lost_stores;
-  if (file.kind != Descriptor::Kind::share || file.earlier_losses == count) return 0;
+  auto& [heard_through, count, untold, latest] = job().lost_stores;
+  if (file.kind != Descriptor::Kind::share || (!has_untold_loss() && file.earlier_losses == count))
+    return 0;
   const JobLock lock;
+  for (const auto& loss : latest) {
+    if (loss.is_untold && loss.ino == file.ino) return -loss.error;
+  }
   for (uint32_t i = file.earlier_losses; i < count; i++) {
     const auto& loss = latest[i % std::size(latest)];
     const bool is_forgotten = count - i > std::size(latest);
@@ -155,7 +180,7 @@ void mappings_before_call(const SyscallArgs& call) {
   table.has_made_call |= call.number != SYS_futex;
   follow_mount();
   heed_recalls();
-  if (table.summary.has_real_share_files || job().lost_stores.untold) save_real_stores(call);
+  if (table.summary.has_real_share_files || has_untold_loss()) save_real_stores(call);
 }
 
 void mappings_after_call(const SyscallArgs& call) {
@@ -195,6 +220,7 @@ long save_mapped_file(Ino ino) {
       return only_reads ? open_through_mount(ino, O_RDONLY) : writable;
     }));
     if (file.get() == -ENOENT || file.get() == -ESTALE) return 0;  // removed long ago
+    if (file.get() == -EACCES && !job().stored_files.filter.might_have(ino)) return 0;
     AHEAD_PASS(file.get());
     const long saved = sys(SYS_fsync, file.get());
     if (saved != -ENOTCONN && saved != -ECONNABORTED) return saved;
@@ -205,17 +231,18 @@ long save_mapped_file(Ino ino) {
 void note_told_of_loss(Ino file) {
   for (Mapping& mapping : all_mappings()) mapping.has_told_of_loss |= mapping.ino == file;
   const JobLock lock;
+  job().lost_stores.hear(lease_table().lost_pages, job().stored_files);
   job().lost_stores.note_told(file);
 }
 
 long save_stores_before(const SyscallArgs& call) {
-  if (job().lost_stores.untold && may_overwrite(call)) die(kCannotSave);
+  if (has_untold_loss() && may_overwrite(call)) die(kCannotSave);
   const bool may_have_stores = job().overlay.has_mappings() || job().lost_stores.untold;
   return may_have_stores && may_destroy(call) ? save_all_stores() : 0;
 }
 
 long save_all_stores() {
-  if (job().lost_stores.untold) die(kCannotSave);
+  if (has_untold_loss()) die(kCannotSave);
   if (!job().overlay.has_mappings()) return 0;
   for (const Mapping& mapping : all_mappings()) {
     if (!mapping.is_on_mount() || !mapping.was_writable) continue;
@@ -227,7 +254,7 @@ long save_all_stores() {
   for (Ino ino{}; (ino = next_file_of_other_mappers(ino)) != Ino::none;) {
     const long saved = save_mapped_file(ino);
     if (saved == kRestart || saved == -EINTR) return kRestart;
-    if (saved < 0) die(kCannotSave);
+    if (saved < 0 || has_untold_loss()) die(kCannotSave);
   }
   return 0;
 }
@@ -326,6 +353,7 @@ bool is_held_by_mapping(const Description& description) {
 long hold_real_file(Ino ino) {
   return with_job_lock([&]() REQUIRES_JOB_LOCK {
     if (job().overlay.is_mapped(ino) && find_real_file(ino)) return 0;
+    job().lost_stores.hear(lease_table().lost_pages, job().stored_files);  // of earlier mappers
     job().overlay.map(ino);
     Description& hold = Description::open(actor(), mapper(), {});
     hold.role = Description::Role::shared_mapping;

@@ -85,7 +85,10 @@ void MappingTable::summarise() {
   program().sees_outsiders = program().maps_temporaries = program().maps_jobs_memory = false;
   for (Mapping& one : all()) {
     one.was_writable |= (one.protection & PROT_WRITE) != 0;
-    summary.may_have_stores |= one.is_on_mount() && one.was_writable;
+    if (one.is_on_mount() && one.was_writable) {
+      summary.may_have_stores = true;
+      job().stored_files.add(one.ino);
+    }
     program().maps_jobs_memory |= one.region || one.is_on_mount();
     summary.has_real_share_files |= one.is_on_mount();
     summary.has_real_local_files |= one.state == real && one.is_of_local_file();
