@@ -122,7 +122,9 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
     ::sigprocmask(SIG_SETMASK, &signals.original_mask(), nullptr);
     execute(options.command);
   }
-  for (const InheritedStream& stream : list_inherited_streams()) let_go_of_stream(stream.fd);
+  if (options.stats_file.empty() && options.trace_file.empty()) {  // either may be one of them
+    for (const InheritedStream& stream : list_inherited_streams()) let_go_of_stream(stream.fd);
+  }
   const int status = await_child(*child, client.socket, signals);
   account.command_end = account.end = read_clock();
   account.waits["--wait"].total = account.end - account.start;

@@ -228,7 +228,7 @@ void Copier::follow_stop() {
   stopped_group_ = ::getpgid(command);
   if (suspend_at_) return;
   suspend_at_ = read_clock() + kMoment;
-  stops_group_ = false;
+  stops_group_ = true;
 }
 
 void Copier::continue_command() {

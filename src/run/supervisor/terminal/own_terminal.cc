@@ -197,10 +197,12 @@ bool OwnTerminal::has_reached_command(const signalfd_siginfo& info) const {
 }
 
 void OwnTerminal::stop_like(pid_t command) const {
+  // A script that shares our group would never continue us.
+  if (::getpgid(::getppid()) == ::getpgrp()) return;
   if (copier_) return copier_->stop_like(command);
   const Result<Fd> terminal = open_file("/dev/tty", O_RDONLY | O_NONBLOCK);
   if (terminal && ::tcgetpgrp(terminal->get()) == ::getpgrp() && is_still_stopped(command))
-    ::raise(SIGTSTP);
+    ::kill(0, SIGTSTP);
 }
 
 void OwnTerminal::close(bool is_asked_for) {
