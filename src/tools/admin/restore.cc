@@ -5,6 +5,8 @@
 //   /.ahead-restore-HASH/begun-ROOT   that volume, by its number in the backup, has had its folder
 //                        begun-ROOT-as-ID  the same, if it has another number here
 //                        begun-lost-ID  but this one, by its number here, has been lost since
+//                        begun-share    is there from the start
+//                        begun-root     in its place, if 0.3.0 began: that never wrote -as-ID
 //
 // So a volume is done if it has begun and has no folder, unless its root shows otherwise: see
 // has_been_finished(). What it holds says nothing: users may have emptied it since, or filled one
@@ -144,7 +146,28 @@ class ShareRestore {
     AHEAD_TRY(record);
     const auto loss = look_up(**root, *marker, record_of_loss(id));
     AHEAD_TRY(loss);
-    return record->ino != Ino::none && loss->ino == Ino::none;
+    if (loss->ino != Ino::none) return false;
+    if (record->ino != Ino::none) return true;
+    return has_unnumbered_record(**root, *marker, id, volume);
+  }
+
+  // It may be of an earlier volume at that path, so an empty one is filled in any case.
+  Result<bool> has_unnumbered_record(client::DirectLink& root, Ino marker, VolumeId id,
+                                     const BackupVolume& volume) const {
+    for (const std::string& name :
+         {std::string("begun-root"), record_of(volume_of(volume.root), volume)}) {
+      const auto record = look_up(root, marker, name);
+      AHEAD_TRY(record);
+      if (record->ino == Ino::none) return false;
+    }
+    const auto link = reach_as_administrator(arguments_, id);
+    AHEAD_TRY(link);
+    const Status empty = check_empty(**link);
+    if (empty) return false;
+    if (empty.error().code != ENOTEMPTY) return empty.error();
+    std::cerr << "/" << volume.path
+              << " is taken for the volume that an earlier release began to restore there.\n";
+    return true;
   }
 
   // Also with --volume, which may be used to bring an urgent one forward.

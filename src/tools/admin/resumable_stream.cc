@@ -82,7 +82,7 @@ Status ResumableStream::finish(const std::vector<Mutation>& last, const std::str
     creation.mode = S_IFDIR | 0700;
     link_.add(creation);
     // A user could give an empty folder of root's that name.
-    Mutation first_record = creation_of("begun-root");
+    Mutation first_record = creation_of("begun-share");
     first_record.folder = creation.ino;
     link_.add(first_record);
   }
