@@ -1,5 +1,6 @@
 // The requests that only the sequencer can answer. Batches are in sequencer.cc.
 #include "server/sequencer/corrections.h"
+#include "server/sequencer/mapped_locks.h"
 #include "server/sequencer/sequencer.h"
 #include "server/sequencer/volume_orders.h"
 #include "wire/protocol/locks.h"
@@ -174,7 +175,9 @@ Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& te
   backdating_.note_lock(test.ino);
   const LocksRow* const held = state_.find(locks_key(test.ino));
   std::optional<Lock> conflict =
-      held ? find_lowest_conflict(held->locks, test.wanted) : std::nullopt;
+      held ? find_lowest_conflict(held->locks,
+                                  as_if_mapped(test.wanted, caller.session, held->locks))
+           : std::nullopt;
   if (held) state_.charge(held->locks.size() / kItemsScannedPerWork);
   if (conflict && is_kept(*conflict)) {
     sessions_.fence_if_shut_out(test.ino, conflict->stream);

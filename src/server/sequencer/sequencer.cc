@@ -34,6 +34,8 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
       state_(store, log, options.epoch, options.last, options.cache_bytes),
       sessions_(state_, options.lock_lease),
       orphans_(state_, options.orphan_grace) {
+  sessions_.hear_of_lost_mappings(
+      [this](uint32_t uid, Ino file) { lock_turns_.note_lost_mapping(uid, file); });
   sessions_.hear_of_lost_locks([this](Ino ino) { backdating_.note_lock(ino); });
   if (!state_.find(share_key())) found_share();
   if (const ShareRow* const share = state_.find(share_key());

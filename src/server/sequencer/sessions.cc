@@ -1,6 +1,7 @@
 #include "server/sequencer/sessions.h"
 
 #include "server/sequencer/append_ends.h"
+#include "server/sequencer/mapped_locks.h"
 #include "server/sequencer/number_leases.h"
 
 namespace ahead::server {
@@ -232,6 +233,11 @@ bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
     spend(budget, held ? held->locks.size() : 0);
     if (!held) continue;
     hear_of_lost_lock_(row->locked.back());
+    const auto is_lost_mark = [&](const Lock& lock) {
+      return lock.stream == stream && is_marked(lock);
+    };
+    if (std::ranges::any_of(held->locks, is_lost_mark))
+      hear_of_lost_mapping_(owner.first, row->locked.back());
     if (!fence_waiters_for_mapping(*held, stream, budget)) break;
     std::erase_if(held->locks, [&](const Lock& lock) { return lock.stream == stream; });
     if (held->locks.empty()) held.reset();

@@ -7,6 +7,7 @@
 
 #include "fs/blocks.h"
 #include "fs/holes.h"
+#include "server/sequencer/mapped_locks.h"
 #include "server/sequencer/number_leases.h"
 #include "wire/protocol/locks.h"
 #include "wire/protocol/steps.h"
@@ -376,6 +377,7 @@ int Transaction::lock(const Mutation& mutation) {
   std::vector<Lock>& locks = row ? row->locks : row.emplace().locks;
   state_.charge(locks.size() / kItemsScannedPerWork);
   const bool held_before = holds_any(locks, batch_.stream);
+  const Lock asked = was_kept(mutation) ? wanted : as_if_mapped(wanted, session_, locks);
   const bool takes_over = mutation.mode == Mutation::kTakeOver;
   if (!takes_over && (held_before || mutation.mode != F_UNLCK))
     date_check_.check(last_mutation_, mutation, {}, state_);
@@ -391,14 +393,17 @@ int Transaction::lock(const Mutation& mutation) {
   } else if (mutation.has(Mutation::kClosing)) {
     if (held_before)
       lock_turns_.note_closing(user_.uid, mutation.ino, batch_.stream, Time(mutation.length));
-  } else if (const std::optional<Lock> held = find_conflict(locks, wanted)) {
+  } else if (const std::optional<Lock> held = find_conflict(locks, asked)) {
     obstacle_ = {mutation.ino, held->stream};
-    return lock_turns_.refuse(user_.uid, mutation, wanted, *held);
+    return lock_turns_.refuse(user_.uid, mutation, asked, *held);
+  } else if (locks.empty() && lock_turns_.would_join_lost_mapping(mutation, wanted)) {
+    return ENOLCK;
   } else if (lock_turns_.is_anothers_turn(mutation, wanted, locks) ||
-             (is_kept(wanted) && !lock_turns_.may_be_kept(user_.uid, mutation.ino))) {
+             (is_kept(wanted) && (!lock_turns_.may_be_kept(user_.uid, mutation.ino) ||
+                                  (!held_before && std::ranges::any_of(locks, is_marked))))) {
     return EAGAIN;
   } else if (!mutation.has(Mutation::kOnlyTests)) {
-    add_lock(locks, wanted);
+    add_lock(locks, with_neighbours_mark(wanted, session_, locks));
   }
   if (locks.size() > kMaxLocksPerFile) return ENOLCK;
   const bool holds = holds_any(locks, batch_.stream);

@@ -1,0 +1,108 @@
+"""A file that one machine has mapped and locked is kept from others, even if they lock before they map, as LMDB does."""
+import ctypes.util
+import subprocess
+
+import pytest
+from restart_rig import pausing_python
+
+each_way = pytest.mark.parametrize("how", ["start", "start_plain"])
+needs_lmdb = pytest.mark.skipif(not ctypes.util.find_library("lmdb"), reason="needs liblmdb")
+
+
+def start(client, how, text):
+    return getattr(client, how)(pausing_python(client.lab, text), stdin=subprocess.PIPE)
+
+
+def start_paused(client, how, text):
+    job = start(client, how, text)
+    assert job.read_line() == "ready\n", job.errors
+    return job
+
+
+def finish(job):
+    job.tell()
+    return job.finish().output
+
+
+OPEN = 'file = os.open("table", os.O_RDWR)'
+LOCK, MAP = "fcntl.lockf(file, fcntl.LOCK_EX, 4, at)", "pages = mmap.mmap(file, 0)"
+STORE, WRITE = "pages[at:at + 4] = record", "os.pwrite(file, record, at)"
+UPDATES = {"locked_first": ([LOCK, MAP], [], [MAP, STORE]), "other_locked_first": ([MAP, LOCK], [], [MAP, STORE]),
+           "written": ([MAP, LOCK], [], [WRITE]), "mapped_first": ([MAP, LOCK], [MAP], [STORE])}
+
+
+@each_way
+@pytest.mark.parametrize("case", list(UPDATES)[1:])
+def test_two_machines_that_lock_their_own_records_of_a_mapped_page_keep_both(lab, how, case):
+    """P12, P44."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("printf -- -------- >table")
+    first, before, after = ("\n".join(steps) for steps in UPDATES[case])
+    holder = start_paused(office, how, f"""import select
+at, record = 0, b"AAAA"\n{OPEN}\n{first}\n{STORE}
+print("ready", flush=True)
+while not select.select([0], [], [], 0)[0]: {STORE}
+os.fsync(file)""")
+    other = start_paused(centre, how, f"""at, record = 4, b"BBBB"\n{OPEN}\n{before}
+try: waited = fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 4, at)
+except BlockingIOError: waited = [pause(), {LOCK}]
+{after}
+os.fsync(file), waited or pause()""")
+    other.tell(), finish(holder), other.finish()
+    assert centre.plain("cat table").output == "AAAABBBB"
+
+
+@pytest.mark.known_bug("keep4", race=True)
+@each_way
+def test_two_machines_keep_both_records_if_neither_has_locked_since_it_mapped_their_page(lab, how):
+    test_two_machines_that_lock_their_own_records_of_a_mapped_page_keep_both(lab, how, "locked_first")
+
+
+@each_way
+def test_one_who_has_joined_a_mapper_keeps_other_machines_out_once_that_has_gone(lab, how):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("printf -- -------- >table")
+    share = "fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB, 1)"
+    attempt = f'{OPEN}\ntry: {share}\nexcept BlockingIOError: print("busy")'
+    first = start_paused(office, how, f"{OPEN}\n{MAP}\n{share}\npause()")
+    second = start_paused(office, how, f"{OPEN}\n{share}\n{MAP}\npause()")
+    finish(first)
+    assert start(centre, how, attempt).finish().output == "busy\n"
+    finish(second)
+    assert start(centre, how, attempt).finish().output == ""
+
+
+LMDB = """from ctypes import *
+lmdb, env, txn, table = CDLL("liblmdb.so.0"), c_void_p(), c_void_p(), c_uint()
+class Value(Structure): _fields_ = [("size", c_size_t), ("data", c_char_p)]
+def connect():
+    lmdb.mdb_env_create(byref(env))
+    if error := lmdb.mdb_env_open(env, b".", 0, 0o666): lmdb.mdb_env_close(env)
+    return error
+def put(key):
+    value = byref(Value(len(key), key))
+    assert not (lmdb.mdb_txn_begin(env, None, 0, byref(txn)) or lmdb.mdb_dbi_open(txn, None, 0, byref(table))
+                or lmdb.mdb_put(txn, table, value, value, 0) or lmdb.mdb_txn_commit(txn))
+def count():
+    lmdb.mdb_env_stat(env, status := (c_size_t * 5)())
+    return status[4]
+"""
+FIRST = LMDB + 'assert not connect()\nput(b"a"), pause(), put(b"b"), pause()'
+# The pause is as close to the wait for the lock as a program can tell of.
+SECOND = LMDB + 'import errno\npause()\nwhile error := connect(): assert error == errno.ENOLCK, error\nput(b"c"), print(count())'
+
+
+@needs_lmdb
+@pytest.mark.lab(settings=['lock_lease = "15s"'])
+@each_way
+@pytest.mark.parametrize("end", ["closes", "is lost"])
+def test_lmdb_keeps_every_commit_as_it_passes_to_another_machine(lab, how, end):
+    office, centre = lab.client("office"), lab.client("centre")
+    first, second = start_paused(office, how, FIRST), start_paused(centre, how, SECOND)
+    second.tell(), first.tell()
+    assert first.read_line() == "ready\n", first.errors
+    if end == "closes":
+        finish(first)
+    else:
+        office.daemon("kill"), first.kill()
+    assert second.finish(timeout=120).output == "3\n"
