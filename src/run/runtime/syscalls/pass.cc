@@ -24,6 +24,7 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/other_processes.h"
 #include "run/runtime/vfs/path.h"
+#include "run/runtime/vfs/releases.h"
 #include "run/runtime/vfs/streams.h"
 #include "wire/protocol/by_inode.h"
 
@@ -372,12 +373,14 @@ long pass_at_once(const SyscallArgs& call, std::string_view roles) {
 }
 
 long await_saving_before_exit() {
+  AHEAD_PASS(await_turn_to_release());
   if (!touches_outside() || program().borrows_memory) return 0;
   for (int fd = 0; fd < program().descriptor_end; fd++) AHEAD_PASS(await_earlier_closes(fd));
   return await_unguarded_writes();
 }
 
 long await_saving_before_close(int fd) {
+  AHEAD_PASS(await_turn_to_release());
   if (!touches_outside() || program().borrows_memory) return 0;
   AHEAD_PASS(await_earlier_closes(fd));
   const Descriptor& file = descriptor(fd);

@@ -2,6 +2,7 @@
 
 #include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/facts.h"
+#include "run/runtime/vfs/releases.h"
 
 namespace ahead::run {
 namespace {
@@ -110,6 +111,7 @@ long await_kernels_stamps() {
 
 long admit_change(const Mutation& mutation, const Plan& plan) {
   Journal& journal = job().journal;
+  if (mutation.verb == Verb::lock && mutation.mode != F_WRLCK) AHEAD_PASS(admit_release());
   if (mutation.verb != Verb::lock) AHEAD_PASS(await_kernels_stamps());
   if (mutation.verb == Verb::lock && mutation.mode != F_UNLCK &&
       !job().locks.unlocks_of(mutation.ino).observe(actor()))

@@ -1,0 +1,20 @@
+# An unlock tore a sibling's long write
+
+Bug: fence2
+Found by: a tester of failover, moves and locks
+
+**How it showed.** One process of a job appended 40 MiB with one `write`, a plain program of that job appended lines to the same file, and a third process released a lock. The job stalled for 15 s, and the `write` returned 2 MiB. There was no fault.
+
+**Cause.** Read, not confirmed. The line waits at the sequencer for the end of the long write. The daemon keeps the unlock until the line is saved, and the rest of the write is behind the unlock. The sequencer then takes the writer for silent.
+
+**Fix.** In part. An unlock or a shared lock waits in the runtime for a sibling's long write, as a change of bytes does. So do `close`, `dup2`, `execve` and `exit`
+in a process that has taken locks (`run/runtime/vfs/releases.h`).
+
+**Cost.** Those calls wait for the rest of that write.
+
+**What remains.** A holder that is killed meanwhile cannot wait. And a close looks at the start of the call, so a write that begins and fills a batch before the call ends is missed.
+
+**What was weighed.** The daemon could let the release pass, but the next holder would then miss a write that had returned under the lock. To wait where the descriptor
+is forgotten would let another thread reuse its number first. The whole cure is that a write on the mount does not return during a job's long write to its file.
+
+**Test.** `tests/system/test_unlocks_during_long_writes.py`. The killed holder is its expected failure.
