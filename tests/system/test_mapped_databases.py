@@ -54,17 +54,18 @@ def test_the_lock_that_comes_before_the_index_is_mapped_looks_exclusive_on_other
 
 def test_one_who_waits_with_a_shared_lock_is_fenced_when_another_machines_stores_are_lost(lab):
     near, far = lab.client("near"), lab.client("far")
+    waiter = near.start_plain(python(lab, """
+        file = os.open("index", os.O_RDWR | os.O_CREAT)
+        fcntl.lockf(file, fcntl.LOCK_SH, 1, 128)
+        print(); input()
+        fcntl.lockf(file, fcntl.LOCK_EX, 1, 120)"""), stdin=subprocess.PIPE)
+    waiter.read_line()
     far.start_plain(python(lab, """
         file = os.open("index", os.O_RDWR | os.O_CREAT)
         os.ftruncate(file, 4096)
         pages = mmap.mmap(file, 4096)
         fcntl.lockf(file, fcntl.LOCK_EX, 1, 120)
         print(); input()"""), stdin=subprocess.PIPE).read_line()
-    waiter = near.start_plain(python(lab, """
-        file = os.open("index", os.O_RDWR)
-        fcntl.lockf(file, fcntl.LOCK_SH, 1, 128)
-        print()
-        fcntl.lockf(file, fcntl.LOCK_EX, 1, 120)"""))
-    waiter.read_line()
+    waiter.tell()
     far.daemon("kill")
     assert "Input/output error" in waiter.finish(1).errors

@@ -6,7 +6,7 @@ pytestmark = pytest.mark.lab(leases=False)
 SIZE = 40 << 20
 WRITER = f"""{PYTHON} -c 'import os
 print(os.write(os.open("log", os.O_WRONLY | os.O_APPEND), os.urandom({SIZE})))'"""
-RELEASES = {"unlock": "fcntl.flock(lock, fcntl.LOCK_UN)", "close": "os.close(lock)", "exit": "pass",
+RELEASES = {"unlock": "fcntl.flock(lock, fcntl.LOCK_UN)", "close": "os.close(lock)", "exit": "None",
             "kill": "signal.setitimer(0, 0.001), signal.pause()"}
 
 
