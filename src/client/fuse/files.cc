@@ -255,6 +255,7 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   // close, which ends their locks. So it is for msync, fsync, close and syncfs to report.
   if (!taken && file->writepage) {
     inode.note_lost_pages((*handle)->id, losses, taken.error().code);
+    first.handles.note_lost_stores(inode.ino(), taken.error().code);
     if (const auto barrier = first.sync_barriers.barrier_for_a_write())
       barrier->error = taken.error().code;
     taken = {};
@@ -336,16 +337,23 @@ Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
   // A job does this as it locks the file, and must then find what others on this machine have
   // written.
   if ((*handle)->inode->locked_while_mapped) drain_for_mapping(request.mount, **handle);
-  if (const Status saved = save(**handle); !saved) {
-    AHEAD_TRY(request.set_interruptible(Interruptible::no));
-    if (!request.interrupted()) (*handle)->inode->note_told_of_loss((*handle)->id);
-    return saved;
-  }
+  const Status own = save(**handle);
   // A job opens a handle just for this call, which stands for a descriptor of any age.
   const bool stands_in = (*handle)->keeps_locks && !((*handle)->reads && (*handle)->writes);
-  AHEAD_TRY((*handle)->inode->report_loss_since(stands_in ? 0 : (*handle)->all_earlier_losses,
-                                                (*handle)->id));
-  show_to_other_users(request.mount, *(*handle)->inode);
+  OpenInode& inode = *(*handle)->inode;
+  Handles& for_all = request.mount.all_users().front()->handles;
+  Status saved = own;
+  if (saved)
+    saved = inode.report_loss_since(stands_in ? 0 : (*handle)->all_earlier_losses, (*handle)->id);
+  if (saved && !stands_in) saved = for_all.report_lost_stores(inode.ino());
+  if (!saved) {
+    AHEAD_TRY(request.set_interruptible(Interruptible::no));
+    if (request.interrupted()) return saved;
+    if (!own) inode.note_told_of_loss((*handle)->id);
+    if (!stands_in) for_all.forget_lost_stores(inode.ino());
+    return saved;
+  }
+  show_to_other_users(request.mount, inode);
   return {};
 }
 

@@ -73,6 +73,22 @@ Status Handles::report_writers_loss(Ino ino) {
   return {};
 }
 
+void Handles::note_lost_stores(Ino ino, int error) {
+  const std::lock_guard lock(mutex_);
+  lost_stores_[ino] = error;
+}
+
+Status Handles::report_lost_stores(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  const auto lost = lost_stores_.find(ino);
+  return lost == lost_stores_.end() ? Status() : Error{lost->second};
+}
+
+void Handles::forget_lost_stores(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  lost_stores_.erase(ino);
+}
+
 std::shared_ptr<Handle> Handles::makers_handle(Ino ino, pid_t thread) {
   const std::lock_guard lock(mutex_);
   if (!written_.contains(ino)) return nullptr;

@@ -89,6 +89,11 @@ class Handles {
   bool may_have_stores(Ino ino);
   // That of any handle that is open for writing to it.
   Status report_writers_loss(Ino ino);
+  // A mapping outlasts its descriptor, so the loss of its stores is kept for the file's next fsync,
+  // even if nothing has the file open meanwhile.
+  void note_lost_stores(Ino ino, int error);
+  Status report_lost_stores(Ino ino);
+  void forget_lost_stores(Ino ino);
   // Null unless that thread has made the file, and has yet to close it.
   std::shared_ptr<Handle> makers_handle(Ino ino, pid_t thread);
   bool is_only_handle(const Handle& handle);  // of its inode
@@ -141,6 +146,7 @@ class Handles {
   std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
   std::unordered_map<Ino, Pages> pages_;
   std::unordered_map<Ino, uint64_t> least_sizes_;
+  std::unordered_map<Ino, int> lost_stores_;
   std::unordered_multiset<Ino> written_;  // once for each handle that writes
 };
 
