@@ -13,7 +13,8 @@ namespace {
 Result<uint64_t> hole_bytes_in(Client& client, const Inode& file, uint64_t start, uint64_t end) {
   end = std::min(end, file.size);
   if (start >= end || file.hole_blocks == 0) return uint64_t{0};
-  uint64_t holes = blocks_in(end) - start / kBlockBytes;
+  const uint64_t blocks = blocks_in(end) - start / kBlockBytes;
+  uint64_t holes = blocks;
   TreeWalk walk(file.content, file.size, start, end - start);
   while (const std::optional<TreeNode> node = walk.next()) {
     if (node->height == 0) {
@@ -21,6 +22,11 @@ Result<uint64_t> hole_bytes_in(Client& client, const Inode& file, uint64_t start
       continue;
     }
     const Result<std::string> index = client.chunk(file, node->hash, std::max(start, node->offset));
+    // Who may not read the file is not told where they are, so as many as fit may lie outside.
+    if (!index && index.error().code == EACCES) {
+      const uint64_t outside = std::min(file.hole_blocks, blocks_in(file.size) - blocks);
+      return (file.hole_blocks - outside) * kBlockBytes;
+    }
     AHEAD_TRY(index);
     walk.enter(*node, *index);
   }
