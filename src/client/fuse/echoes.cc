@@ -129,6 +129,8 @@ Status Echoes::change(const Folder& folder, const std::string& name, Ino ino, Ki
   // To open a program for writing would give ETXTBSY to whoever starts it just then.
   if (Inode file; kind == Kind::close && cache.find_inode(ino, file) && (file.mode & kMayBeRun) &&
                   cache.find_name(folder.ino, name) == ino) {
+    // A phantom takes the kernel's entry, and with it what is mounted there, in every namespace.
+    if (anybody_has_mount_point_called(mount_.self_access.device(), name)) return {};
     return play(folder, {{{folder.ino, name}, phantom(false)}}, [&](int at) {
       const Fd found(openat(at, name.c_str(), kOnlyAPlace));
       return admit(static_cast<pid_t>(syscall(SYS_gettid))) &&

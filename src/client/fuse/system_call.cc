@@ -368,6 +368,21 @@ std::vector<std::string> names_of_mount_points_on(pid_t thread, dev_t device) {
   return names;
 }
 
+bool anybody_has_mount_point_called(dev_t device, std::string_view name) {
+  const std::string wanted = as_in_mount_table(name);
+  // Each namespace and root has one table. Another user's process shows only the table.
+  std::set<std::pair<std::filesystem::path, std::filesystem::path>> views;
+  return std::ranges::any_of(names_in("/proc"), [&](const std::string& process) {
+    if (!isdigit(process[0])) return false;
+    std::error_code hidden;
+    const auto link = [&](const char* path) {
+      return std::filesystem::read_symlink(concat("/proc/", process, path), hidden);
+    };
+    if (!views.emplace(link("/ns/mnt"), link("/root")).second && !hidden) return false;
+    return std::ranges::count(names_of_mount_points_on(std::stoi(process), device), wanted) > 0;
+  });
+}
+
 bool has_mount_point_called(pid_t thread, std::string_view name) {
   const Result<std::string> table = read_file(concat("/proc/", thread, "/mountinfo"));
   // Then comes "ro" or "rw".

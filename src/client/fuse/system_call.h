@@ -109,6 +109,8 @@ std::optional<KernelInode> kernel_inode(const std::string& path);
 bool has_mount_point_called(pid_t thread, std::string_view name);
 // The last names of the mount points that lie on that device, each as_in_mount_table().
 std::vector<std::string> names_of_mount_points_on(pid_t thread, dev_t device);
+// Whether one of those has that name, for any process. It is slow.
+bool anybody_has_mount_point_called(dev_t device, std::string_view name);
 std::string as_in_mount_table(std::string_view name);
 
 // Whether the thread can see a read-only mount of that device, such as a bind mount.
