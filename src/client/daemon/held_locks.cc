@@ -15,6 +15,9 @@
 namespace ahead::client {
 namespace {
 
+// A note has this only until a lock is taken through a read-only descriptor.
+constexpr std::string_view kOnlyWriters = " only writers";
+
 // By inode and device, each with its descriptor's path.
 using OpenFiles = std::multimap<std::pair<Ino, dev_t>, std::string>;
 
@@ -57,6 +60,12 @@ std::optional<std::string> descriptor_of(const LostFile& file, const OpenFiles& 
     if (file.node == 0 || may_lead_to_node(at->second, file.node)) return at->second;
   }
   return std::nullopt;
+}
+
+// The link's own mode tells.
+bool is_read_only(const std::string& descriptor) {
+  struct stat link;
+  return ::lstat(descriptor.c_str(), &link) == 0 && !(link.st_mode & S_IWUSR);
 }
 
 bool leads_to(const std::string& descriptor, const LostFile& file) {
@@ -184,6 +193,7 @@ void HeldLocks::begin(dev_t device, const std::function<uint64_t(Ino)>& former_n
     Lost& lost = lost_[file];
     if (note && note->size() > boot_id_.size() && note->starts_with(boot_id_))
       lost.oldest_taker = std::strtoull(&(*note)[boot_id_.size()], nullptr, 10);
+    lost.only_writers = note && note->find(kOnlyWriters) != std::string::npos;
   }
 }
 
@@ -239,11 +249,14 @@ std::map<LostFile, HeldLocks::Lost> HeldLocks::lost_files() const {
 }
 
 // A note need not be synced, since no process outlasts the machine.
-Status HeldLocks::write_note(Ino file, pid_t taker) {
-  const uint64_t started = origin_of(process_of(taker)).started;
+Status HeldLocks::write_note(Ino file, pid_t taker, bool is_writers) {
+  Takers takers{origin_of(process_of(taker)).started, is_writers};
   const std::lock_guard lock(mutex_);
-  if (const auto noted = noted_.find(file); noted != noted_.end() && noted->second <= started)
-    return {};
+  if (const auto noted = noted_.find(file); noted != noted_.end()) {
+    takers = {std::min(takers.oldest, noted->second.oldest),
+              is_writers && noted->second.only_writers};
+    if (takers == noted->second) return {};
+  }
   const auto create = [&] { return open_file(note_of({file, device_}), O_WRONLY | O_CREAT); };
   Result<Fd> note = create();
   if (!note && make_folder(notes_folder_)) note = create();
@@ -251,14 +264,19 @@ Status HeldLocks::write_note(Ino file, pid_t taker) {
     log_warning("cannot take a lock: ", note.error().message);
     return Error{ENOLCK};
   }
+  std::string mark(takers.only_writers ? kOnlyWriters : "");
+  mark.resize(kOnlyWriters.size(), ' ');  // which covers an earlier one
   // A full disk has no room for this, and must keep from their locks only those who need it.
-  const Status written = write_all(note->get(), concat(boot_id_, started, "\n"));
+  const Status written = write_all(note->get(), concat(boot_id_, takers.oldest, mark, "\n"));
+  if (!written && !is_writers && noted_.contains(file) && noted_[file].only_writers &&
+      ::ftruncate(note->get(), 0) != 0)
+    return Error{ENOLCK};
   if (OpenFiles open; !written && !add_open_files(taker, open)) {
     log_warning("cannot take a lock: ", written.error().message);
-    noted_.try_emplace(file, UINT64_MAX);
+    noted_.try_emplace(file);
     return Error{ENOLCK};
   }
-  noted_[file] = written ? started : UINT64_MAX;
+  noted_[file] = written ? takers : Takers{};
   return {};
 }
 
@@ -335,9 +353,13 @@ bool HeldLocks::has_lost_lock_on(Ino file, pid_t thread) const {
     return false;
   OpenFiles open;
   for (const pid_t process : process_and_ancestors(thread)) add_open_files(process, open);
+  OpenFiles written = open;
+  std::erase_if(written, [&](const auto& one) {
+    return one.first.first != file || is_read_only(one.second);
+  });
   return std::ranges::any_of(lost_files(), [&](const auto& one) {
-    return is_of_file(one) &&
-           (descriptor_of(one.first, open) || family_may_hide(thread, one.first, one.second));
+    return is_of_file(one) && (descriptor_of(one.first, one.second.only_writers ? written : open) ||
+                               family_may_hide(thread, one.first, one.second));
   });
 }
 

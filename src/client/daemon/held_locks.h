@@ -56,8 +56,9 @@ class HeldLocks {
   void begin(dev_t device, const std::function<uint64_t(Ino)>& former_node = {});
 
   void add(Ino file, StreamId stream);
-  // After add(), and before the lock's taker is told that it has it.
-  Status write_note(Ino file, pid_t taker);
+  // After add(), and before the lock's taker is told that it has it. `is_writers` if the lock is
+  // known to be held through a descriptor that is open for writing.
+  Status write_note(Ino file, pid_t taker, bool is_writers);
   // The file's last lock is being released. What is done from now on does not count on it.
   void stop_guarding(Ino file);
   void remove(Ino file);
@@ -107,6 +108,13 @@ class HeldLocks {
     std::string descriptor;              // the path in /proc of one that has it open
     uint64_t oldest_taker = UINT64_MAX;  // its start, in clock ticks
     pid_t suspect = 0;                   // a hidden process that may have it open
+    bool only_writers = false;           // as in Takers
+  };
+  struct Takers {
+    bool operator==(const Takers&) const = default;
+
+    uint64_t oldest = UINT64_MAX;  // its start
+    bool only_writers = false;     // so a read-only descriptor holds none of the locks
   };
 
   std::string note_of(LostFile file) const;
@@ -125,7 +133,7 @@ class HeldLocks {
   mutable std::mutex mutex_;
   std::map<Ino, StreamId> streams_;
   std::map<Ino, std::set<pid_t>> takers_ancestors_;
-  std::map<Ino, uint64_t> noted_;  // with the start of the oldest taker
+  std::map<Ino, Takers> noted_;
   std::atomic<uint64_t> generation_ = 0;
   std::map<uint64_t, std::vector<StreamId>> jobs_batches_;  // the guards of those not yet judged
   uint64_t last_batch_ = 0;

@@ -170,7 +170,8 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   if (taken) taken = saved;
   if (takes && is_mapped) inode.mapping_may_be_stale = !taken;
   if (taken && takes)
-    taken = mount.share.client().held_locks().write_note(lock.ino, request.thread);
+    taken = mount.share.client().held_locks().write_note(lock.ino, request.thread,
+                                                         handle.writes && !handle.keeps_locks);
   if (taken && takes && mount.share.client().has_jobs())
     mount.share.client().held_locks().note_ancestors(lock.ino, request.thread);
   if (taken && takes) taken = show_other_users_stores(mount);
@@ -257,7 +258,7 @@ Status take_over(Request& request, Handle& handle, const JobsLocks& from, uint64
   AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));
   const Status taken = inode.lock(turn, lock, handle.id, {});
   if (!taken) return taken.error().code == ENOENT ? Status() : taken;
-  AHEAD_TRY(held.write_note(inode.ino(), request.thread));
+  AHEAD_TRY(held.write_note(inode.ino(), request.thread, false));
   held.note_ancestors(inode.ino(), request.thread);
   if (from.kind == JobsLocks::Kind::process) inode.note_process(heir, request.thread);
   return show_latest(request.mount, inode.ino());
