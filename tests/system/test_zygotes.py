@@ -47,7 +47,7 @@ def test_one_that_has_ended_comes_back_to_a_signal_that_was_sent_to_its_group(la
 signal.signal(signal.SIGUSR1, lambda *_: None)
 print("ready"); input()
 print([child.wait() for child in [subprocess.Popen(["grep", "-q", "stale", "header"]) for _ in "ab"]])'""")
-    group = next(os.getpgid(pid) for pid in processes(stale.job) if proc_file(pid, "cmdline").startswith("grep"))
+    group = next(os.getpgid(pid) for pid in processes(stale.job) if proc_file(pid, "cmdline").startswith("\0"))  # a zygote
     for pid in processes(stale.job):
         with suppress(ProcessLookupError):
             if os.getpgid(pid) == group and "ahead\0run" not in proc_file(pid, "cmdline"):
