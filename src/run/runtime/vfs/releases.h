@@ -10,9 +10,10 @@ namespace ahead::run {
 inline long admit_release() REQUIRES_JOB_LOCK {
   const auto& write = job().long_write;
   const bool is_own = write.real_pid == program().real_pid && write.thread == thread().number;
-  return write.real_pid && !is_own && job().processes.find_real(write.real_pid)
-             ? need_progress("another process's long write")
-             : 0;
+  if (!write.real_pid || is_own) return 0;
+  // One that is stopped may stay so for ever.
+  const Process* writer = job().processes.find_real(write.real_pid);
+  return writer && !writer->is_stopped ? need_progress("another process's long write") : 0;
 }
 
 // At the start of a call that closes descriptors.
