@@ -5,6 +5,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/shared_signals.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/pass.h"
@@ -182,6 +183,13 @@ bool is_kernel_table(int fd) {
          sys(SYS_fstatfs, fd, &system) == 0 && std::ranges::count(kSystems, system.f_type) > 0;
 }
 
+// As it does most of /proc/self, which must stay ours to be read after a rollback.
+bool epoll_refuses(int fd) {
+  const OwnedFd trial(open_own([] { return sys(SYS_epoll_create1, EPOLL_CLOEXEC); }));
+  epoll_event event{};
+  return sys(SYS_epoll_ctl, trial.get(), EPOLL_CTL_ADD, fd, &event) == -EPERM;
+}
+
 }  // namespace
 
 bool has_outside_members(int epoll) {
@@ -201,7 +209,8 @@ long sys_epoll_create1(int flags) {
 }
 
 long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
-  if (is_kernel_table(fd)) AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
+  if (is_kernel_table(fd) && !epoll_refuses(fd))
+    AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
   if (is_file(fd) || (descriptor(fd).kind == Kind::harmless && !is_random(fd))) return -EPERM;
   AHEAD_PASS(hand_over_epoll(fd));
   if (operation != EPOLL_CTL_DEL && readable(event) && event->events & EPOLLEXCLUSIVE) {
