@@ -181,11 +181,14 @@ class ShareOps final : public SeekableOps {
       return change_bytes(
           call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
     }
-    if (mode != 0 || exceeds_size_limit(end)) return pass(call, "f", "fallocate");
+    const auto ask_mount = [&] {
+      return outlast_outage(file.ino, [&] { return pass(call, "f", "fallocate"); });
+    };
+    if (mode != 0 || exceeds_size_limit(end)) return ask_mount();
     Inode inode;
     AHEAD_PASS(read_and_guess(file.ino, Aspect::content, inode));
     // Only the mount can tell whether there is room to fill them.
-    if (inode.hole_blocks > 0 && start < inode.size) return pass(call, "f", "fallocate");
+    if (inode.hole_blocks > 0 && start < inode.size) return ask_mount();
     if (end <= inode.size) return 0;
     // Unlike a resize, an empty write cannot cut off what somebody else has added meanwhile.
     return change_bytes(call, {.verb = Verb::write, .ino = file.ino, .offset = end});

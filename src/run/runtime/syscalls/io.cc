@@ -264,8 +264,9 @@ long copy_within_file(int from, int64_t* from_offset, int to, int64_t* to_offset
   const uint64_t later = std::max(source, target);
   if (later + count < later) return -EOVERFLOW;
   if (later > INT64_MAX) return -EINVAL;
-  if (char byte; later - std::min(source, target) < count) {
-    const long got = read_at(from, {&byte, 1}, later);
+  const uint64_t gap = later - std::min(source, target);
+  if (char byte; gap < count) {
+    const long got = read_at(from, {&byte, 1}, source + gap);
     if (got != 0) return got > 0 ? -EINVAL : got;
   }
   return copy(from, from_offset, to, to_offset, count);
