@@ -111,7 +111,6 @@ def test_a_childs_timeout_does_not_run_while_its_parents_question_is_held(lab, f
     assert (office.mount / "original").exists()
 
 
-@pytest.mark.known_bug("reout7", controls=("control",))
 @pytest.mark.parametrize("name", ["URG", "USR2"], ids=["urgent", "control"])
 def test_a_warning_that_is_ignored_by_default_reaches_its_handler(lab, name):
     """P25. A scheduler warns with a signal of the user's choice."""

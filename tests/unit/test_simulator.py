@@ -38,7 +38,7 @@ def totals(output):
     ("packs", 40, ["losses of power", "kills", "crashes in a sweep", "migrations", "calls that met a fault", "chunks mended",
                    "commits cut short", "stores copied", "stretches in the log's packs", "starts of a single server",
                    "writers that shared a pack", "stores on another file system than the log"]),
-    ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused",
+    ("job", 600, ["rollbacks", "contended facts asked of the server", "changes left to the servers", "clones refused",
                   "writes merged", "signals taken", "writes to a broken pipe",
                   "writes that local disk had no room for", "writes that the servers refused",
                   "writes seen on local disk", "folders renamed", "requests for warnings", "marks",

@@ -28,6 +28,8 @@ AHEAD_PROBE(job_unlocking())
 AHEAD_PROBE(job_unlocked())
 AHEAD_PROBE(block_allocated(void* /*block*/, size_t /*bytes*/))
 AHEAD_PROBE(block_freed(void* /*block*/, size_t /*bytes*/))
+// A change to what keeps changing is left for the servers to judge.
+AHEAD_PROBE(change_unguessed())
 // The batch with this id ends at this position in the journal.
 AHEAD_PROBE(batch_sending(uint64_t /*id*/, uint64_t /*end*/))
 // These two leave a program's write with no mutation of its own: it is about to be put into an

@@ -156,6 +156,8 @@ void block_freed(void* block, size_t bytes) {
 
 void batch_sending(uint64_t id, uint64_t end) { history().batch_ends[id] = end; }
 
+void change_unguessed() { sim::count("changes left to the servers"); }
+
 void write_merging(std::string_view patch, size_t offset, std::string_view bytes) {
   sim::count("writes merged");
   std::vector<std::string> writes = history().writes_in(std::string(patch));

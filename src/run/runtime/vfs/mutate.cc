@@ -7,6 +7,7 @@
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/late_times.h"
 #include "run/state/merge.h"
+#include "run/state/probes.h"
 
 namespace ahead::run {
 namespace {
@@ -251,6 +252,7 @@ long mutate_unguessed(Mutation& mutation) {
   if (regroups) AHEAD_PASS(read_and_guess(mutation.folder, Aspect::access, folder));
   AHEAD_PASS(wait_until_files_committed("a file that keeps changing"));
   thread().cautious = true;
+  probe::change_unguessed();
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Journal& journal = job().journal;
     AHEAD_PASS(prepare(mutation));
