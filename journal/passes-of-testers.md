@@ -15,8 +15,15 @@ new testers, all of them models, have found since.
 | The fixes of the servers and the tools | 60445fdc | | | | 2 | 2 |
 | The fixes of output, signals and times | 83594aa0 | | | 7 | 1 | 4 |
 | A record, on the fixed code | 83594aa0 | 1 | | | 2 | 3 |
+| Failover, moves and locks; a record | c05344ed | | | 2 | 3 | 2 |
+| Databases and mappings | c05344ed | 6 | | 1 | 3 | 6 |
+| Upgrades from 0.3.0 and 0.2.0 | c05344ed | | 1 | 2 | 2 | 4 |
+| The fixes of locks, watchers and outages of one group | bfa7763d | 1 | | 3 | 1 | 5 |
+| The fixes of busy files, mappings, processes and stops | bfa7763d to 65a6b42d | | | 3 | 5 | 7 |
 
-Seven of the 18 finds that came from the fixes came from one removal, that of leased mappings. We had taken "let the kernel do it" for exact. But the kernel's mapping belongs to a mount,
+The tester of upgrades also met [a bug of the check itself](bugs/a-check-removed-the-machines-etc.md). Nothing has run on Linux 6.1 or through NFS since then.
+
+Of the first 18 finds that came from the fixes, seven came from one removal, that of leased mappings. We had taken "let the kernel do it" for exact. But the kernel's mapping belongs to a mount,
 which dies with its daemon, and a job is promised to outlast that.
 
 ## The records
@@ -33,6 +40,13 @@ which dies with its daemon, and a job is promised to outlast that.
 | | `./dev history` | 90902 | 35,549 | 228 | None |
 | | The recorder, mappings | 90903 | 25,910 | 191 | 2 of rerec3, 1 of rerec2, and 1 of either rerec3 or record1 |
 | | The recorder, two groups | 90904 | 36,126 | 227 | 9, which its tester put down to a writer killed in a long write, and to kills for a lost lock |
+| c05344ed | The recorder, nine runs | 91001 to 91010 | 73,304 | 1,416 | 1 of fence3, 1 of fence4, 7 like map1, rerec2 or record1, and 4 that its tester took for false alarms |
+| | `./dev history`, on overloaded cores | 91012 | 6,205 | 74 | 6, of which 4 hangs, not traced |
+| | `./dev history` | 91013 | 9,878 | 72 | None |
+| | The same, upgrading from 0.2.0 | 7712 | 11,317 | | 5 of known limits, and a hang |
+| | The same, from 0.3.0, on overloaded cores | | 2,955 | | 9, of which 8 hangs, not traced |
+| | That seed alone | | 15,625 | | A bystander, perhaps of known22 |
+| | `./dev history`, with kills and stops of daemons that no longer excuse jobs | 2201 | 57,475 | 194 | 8 bystanders, 2 like rerun5, and an `EACCES` in `$TMPDIR` |
 
 Violations were traced by their symptoms. Of the acceptance check's seven promises, six held on 83594aa0. Its storm failed in two runs of four, and in three of four on 00b2a39c, by late bystanders at
 loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run. Three storms of 3,300 processes on 00b2a39c each rolled back exactly the 301 that they should.
@@ -57,4 +71,4 @@ The acceptance check's builds, as multiples of local disk's time, on 32 idle cor
 | | 83594aa0 | 3.75, 4.25, 3.87 | 4.18, 4.25, 4.10 | 2.06, 2.01, 1.72 | 1.19, 1.08, 1.05 | 4.54, 4.78, 4.08 |
 
 b0d827d4 has the fixes of pipes, mappings and times. Those of output came between it and 83594aa0, and a full build under `ahead run` at a terminal went from 2.5 to 4.2. The likely cause is that
-a terminal's held output is now 16 KiB, and not 4 MiB. That has not been tried by itself.
+a terminal's held output is now 16 KiB, and not 4 MiB. `--explain` agrees: in a smaller build, most of the waiting was for room in the output.

@@ -14,7 +14,7 @@ without those words fences all, and an earlier daemon ignores them.
 
 **Cost.** One more write of the note, when a reader locks after a writer.
 
-**What remains.** A stranger is still fenced if the lock was taken through a read-only descriptor, or by a job, or if its own dead descriptor writes.
+**What remains.** A stranger is still fenced if the lock was taken through a read-only descriptor, or by a job, or if its own dead descriptor writes. One case of the test keeps its mark for that.
 
 **Test.** `test_a_reader_that_never_locked_can_open_the_file_again_after_a_restart` in `tests/system/test_readers_beside_a_lost_lock.py`, and the test after it.
 

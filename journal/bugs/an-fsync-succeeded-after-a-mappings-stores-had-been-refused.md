@@ -15,7 +15,7 @@ whoever locks next. And the daemon cannot clear the kernel's error in time, sinc
 
 **Cost.** A few bytes for each such file that nobody syncs, until the daemon ends.
 
-**What remains.** `sync_file_range` sends no request, and so still succeeds. It does not wait for a `write` to be saved either.
+**What remains.** `sync_file_range` sends no request, and so still succeeds. It does not wait for a `write` to be saved either. That case of the test keeps its mark.
 
 **Test.** `test_a_sync_succeeds_only_if_the_stores_before_it_were_saved` in `tests/system/test_refused_stores_and_later_syncs.py`, and the test after it.
 

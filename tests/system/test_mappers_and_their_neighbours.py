@@ -4,7 +4,7 @@ import time
 
 import pytest
 from harness import ahead, eventually
-from restart_rig import pausing_python
+from restart_rig import pausing_python, start_ready
 from test_mappings_in_outages import go_on
 
 
@@ -98,3 +98,22 @@ pages = mmap.mmap(own, 0), mmap.mmap(os.open("library", os.O_RDONLY), 0, prot=mm
 pause(), {calls.get(case) or ", ".join(calls.values())}""")
     centre.plain(f"chmod {444 if case == 'control' else 600} library")
     assert go_on(job).status == 0, job.errors
+
+
+@pytest.mark.known_bug("keep6", controls=("cut-control", "restart-control"))
+@pytest.mark.parametrize("use", ["write", "append", "control"])
+@pytest.mark.parametrize("outage", ["cut", "restart"])
+def test_a_jobs_write_to_a_mapped_file_waits_out_an_outage(lab, outage, use):
+    """P186, P187. Only pread and pwrite are made again. The control's mapping is private."""
+    office = lab.client("office", settings=["patience = '3s'"] * (outage == "cut"))
+    office.plain("printf old >file")
+    job = start_ready(office, pausing_python(lab, f"""file = os.open("file", os.O_RDWR | os.O_APPEND * {use == "append"})
+pages = mmap.mmap(file, 0, mmap.{"MAP_PRIVATE" if use == "control" else "MAP_SHARED"}, mmap.PROT_READ)
+pause(), os.write(file, b"new")"""))
+    office.link("--cut"), job.tell(), time.sleep(12 if outage == "cut" else 4)
+    if outage == "restart":
+        office.daemon("kill"), office.link("--heal"), office.daemon("start")
+    else:
+        office.link("--heal")
+    job.finish(timeout=60)
+    assert office.plain("cat file").output == ("oldnew" if use == "append" else "new")

@@ -5,7 +5,9 @@ import pytest
 from test_found_by_history import ASK, ask
 
 
+@pytest.mark.known_bug("retry4", controls=("writers_lock", "control"))
 @pytest.mark.parametrize("lock", [pytest.param("exec 9>>log; flock 9", id="writers_lock"),
+                                  pytest.param("exec 9<log; flock 9", id="readers_lock"),
                                   pytest.param("exec 9>>log", id="control")])
 def test_a_reader_that_never_locked_can_open_the_file_again_after_a_restart(lab, lock):
     """P16. The reader has yet to close its dead descriptor. The holder is no kin of it, and has ended."""

@@ -12,9 +12,12 @@ pages = ctypes.c_void_p(libc.mmap(None, size, 3, 1, file, ctypes.c_long(0)))
 """
 ENDINGS = {
     "fsync": """os.close(file), ctypes.memset(pages, ord("x"), size.value), libc.munmap(pages, size)
-os.fsync(os.open("copy", os.O_RDWR))"""}
+os.fsync(os.open("copy", os.O_RDWR))""",
+    "sync_file_range": """ctypes.memset(pages, ord("x"), size.value)
+assert libc.sync_file_range(file, ctypes.c_long(0), size, 7) == 0"""}
 
 
+@pytest.mark.known_bug("retry1", controls=("fsync", "control"))
 @pytest.mark.parametrize("ending", [*ENDINGS, "control"])
 def test_a_sync_succeeds_only_if_the_stores_before_it_were_saved(lab, ending):
     """P2, P40. The control has room."""
