@@ -20,3 +20,6 @@ whoever locks next. And the daemon cannot clear the kernel's error in time, sinc
 **Test.** `test_a_sync_succeeds_only_if_the_stores_before_it_were_saved` in `tests/system/test_refused_stores_and_later_syncs.py`, and the test after it.
 
 **Wrong guesses.** I expected `msync` and `syncfs` to miss the loss too. They report it.
+
+**What the first fix broke.** It also kept the loss of a killed writer's stores that had made way for a colleague's save, so `sync` of that sound file gave `EIO`.
+`test_the_stores_of_a_process_killed_in_a_cut_do_not_land_over_a_colleagues_save` showed that. Such a loss is not kept.

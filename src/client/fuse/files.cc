@@ -254,8 +254,9 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   // The kernel would give a page's error to whoever next closes the file, and not tell us of that
   // close, which ends their locks. So it is for msync, fsync, close and syncfs to report.
   if (!taken && file->writepage) {
+    if (inode.losses() != losses || !inode.was_superseded((*handle)->id))
+      first.handles.note_lost_stores(inode.ino(), taken.error().code);
     inode.note_lost_pages((*handle)->id, losses, taken.error().code);
-    first.handles.note_lost_stores(inode.ino(), taken.error().code);
     if (const auto barrier = first.sync_barriers.barrier_for_a_write())
       barrier->error = taken.error().code;
     taken = {};

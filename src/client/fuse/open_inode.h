@@ -143,6 +143,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   uint64_t losses(bool only_writes = false);
   Status report_loss_since(uint64_t losses, HandleId handle, bool only_writes = false);
   bool has_lost_writes_of(HandleId handle);
+  // Its writer was killed, and its writes have made way for somebody's later change.
+  bool was_superseded(HandleId handle);
   // Counts a loss, unless one has been counted since losses() gave `earlier_losses`.
   void note_lost_pages(HandleId handle, uint64_t earlier_losses, int error);
   // Once for each loss of writes that were made under that stream's locks. Nothing if there is

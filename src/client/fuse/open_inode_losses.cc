@@ -169,6 +169,11 @@ bool OpenInode::has_lost_writes_of(HandleId handle) {
   return robbed_.contains(handle) || losers_.contains(handle);
 }
 
+bool OpenInode::was_superseded(HandleId handle) {
+  const Lock lock(mutex_);
+  return robbed_.contains(handle);
+}
+
 bool Releaser::leaves_to_others(const Lineage& writer) const {
   const auto nearest = std::ranges::find_if(
       writer, [&](pid_t process) { return own.contains(process) || others.contains(process); });
