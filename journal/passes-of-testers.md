@@ -47,6 +47,7 @@ which dies with its daemon, and a job is promised to outlast that.
 | | The same, from 0.3.0, on overloaded cores | | 2,955 | | 9, of which 8 hangs, not traced |
 | | That seed alone | | 15,625 | | A bystander, perhaps of known22 |
 | | `./dev history`, with kills and stops of daemons that no longer excuse jobs | 2201 | 57,475 | 194 | 8 bystanders, 2 like rerun5, and an `EACCES` in `$TMPDIR` |
+| ec6f3d84 | The recorder, ten minutes | 92001 | 96,695 | 483 | 15 of one version with two times, and 2 of one unreported change of a time; not traced |
 
 Violations were traced by their symptoms. Of the acceptance check's seven promises, six held on 83594aa0. Its storm failed in two runs of four, and in three of four on 00b2a39c, by late bystanders at
 loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run. Three storms of 3,300 processes on 00b2a39c each rolled back exactly the 301 that they should.
