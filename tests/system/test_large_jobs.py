@@ -27,6 +27,7 @@ def test_a_long_symlink_may_be_followed_by_a_long_path(lab, flags):
 
 
 @pytest.mark.known_bug("stress8", controls=["control"])
+@pytest.mark.known_bug("wrap1", controls=["rolled_back"], race=True)
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("header", [pytest.param("header", id="rolled_back"), pytest.param("calm", id="control")])
 def test_a_new_process_does_not_get_the_id_of_a_living_thread(lab, header):
