@@ -8,7 +8,7 @@ had been made wrong.
 
 **Cause.** Not known.
 
-**Fix.** None yet, and none has been tried. The race has not been forced, so its expected failure is not strict.
+**Fix.** None yet, and none has been tried. The race has not been forced, so the test expects a failure only by that signal.
 
 **Cost.** None.
 

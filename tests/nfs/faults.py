@@ -177,7 +177,7 @@ def test_a_volumes_first_snapshot_shows_within_a_minute(lab, case):
         eventually(lambda: place.by_nfs(ALICE, "cat .snapshot/monday/file", status=None).output == "text\n", seconds=20)
 
 
-@pytest.mark.known_bug("gateway6", controls=["control"], race=True)
+@pytest.mark.known_bug("gateway6", controls=["control"])
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("megabytes", [100, 4], ids=["large", "control"])
 def test_a_group_that_is_down_holds_up_nobody_in_another(lab, megabytes):

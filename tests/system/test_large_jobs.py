@@ -27,7 +27,6 @@ def test_a_long_symlink_may_be_followed_by_a_long_path(lab, flags):
 
 
 @pytest.mark.known_bug("stress8", controls=["control"])
-@pytest.mark.known_bug("wrap1", controls=["rolled_back"], race=True)
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("header", [pytest.param("header", id="rolled_back"), pytest.param("calm", id="control")])
 def test_a_new_process_does_not_get_the_id_of_a_living_thread(lab, header):
@@ -69,7 +68,10 @@ def test_a_new_process_does_not_get_the_id_of_a_living_thread(lab, header):
     local("cc -w -pthread -o ids ids.c", lab.scratch)
     stale = Stale(lab, f"exec {lab.scratch}/ids {header}")
     stale.office.link("--heal")
-    assert stale.job.finish(timeout=110).output == ""
+    job = stale.job.finish(None, timeout=110)
+    if job.status == -11:  # SIGSEGV, and nothing else
+        pytest.xfail("known bug wrap1")
+    assert (job.status, job.output) == (0, ""), job.errors
 
 
 @pytest.mark.parametrize("depth", [pytest.param(3, id="long"), pytest.param(1, id="control")])
