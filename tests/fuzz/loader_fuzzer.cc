@@ -16,7 +16,9 @@ void check(const ElfImage& image) {
 }
 
 void fuzz(std::string_view head) {
-  if (const auto image = parse_elf(head)) check(*image);
+  if (const auto table = find_header_table(head); table && table->offset <= head.size()) {
+    if (const auto image = parse_elf(head, head.substr(table->offset))) check(*image);
+  }
   if (const auto script = parse_shebang(head)) {
     AHEAD_CHECK(!script->interpreter.empty() && head.find(script->interpreter) != head.npos);
     AHEAD_CHECK(head.find(script->argument) != head.npos);

@@ -66,17 +66,12 @@ def build(client, source, options="", name="program", compiler="gcc -xc"):
     client.plain(f"{compiler} {name}.source {options} -o {name}")
 
 
-@pytest.mark.known_bug("user2", controls=["control"])
 @pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
 @pytest.mark.parametrize(
     "place, flags", [("share", ()), ("local", ()), ("share", ("--wait",))], ids=["share", "local_disk", "control"]
 )
 def test_gdb_can_read_the_core_file_of_a_jobs_program(lab, place, flags):
-    """P143, P1, P104, P103.
-
-    The core file is there, but `gdb program core` shows only "?? ()" and "No shared libraries loaded".
-    The runtime loads the program itself, and corrects only the auxiliary vector on the stack (run/runtime/loader/load.cc:135).
-    The kernel's copy, which goes into the core file and /proc/PID/auxv, still describes ahead-runtime."""
+    """P143, P1, P104, P103. gdb finds the program and its libraries by the kernel's copy of the auxiliary vector."""
     office = lab.client("office")
     build(office, CRASHES, "-g")
     program = office.mount / "program" if place == "share" else shutil.copy(office.mount / "program", lab.scratch)
@@ -84,23 +79,48 @@ def test_gdb_can_read_the_core_file_of_a_jobs_program(lab, place, flags):
     assert "in culprit" in local(f"gdb -nx -batch -ex bt {program} core* 2>&1", lab.scratch).output
 
 
-SLEEPS = """#include <unistd.h>
-__attribute__((noinline)) void culprit(void) { write(1, "ready\\n", 6); sleep(60); }
+BLOCKS = """#include <unistd.h>
+int ends[2];
+__attribute__((noinline)) void culprit(void) { pipe(ends); write(1, "ready\\n", 6); for (;;) CALL; }
 int main() { culprit(); }"""
 
 
-@pytest.mark.known_bug("user2", controls=["control"])
 @job_or_waiting
-def test_gdb_can_show_where_a_jobs_running_program_is(lab, flags):
-    """P1, P104, P30, P139. `gdb -p` on a stuck simulation in the same shell shows no function, even when it is given the
-    program."""
+@pytest.mark.parametrize("call, options, given", [("sleep(60)", "", "./program"), ("read(*ends, ends, 1)", "", ""),
+                                                  ("pause()", "-static", "")], ids=["trapped", "patched", "static"])
+def test_gdb_can_show_where_a_jobs_running_program_is(lab, flags, call, options, given):
+    """P1, P104, P30, P139. As with `gdb -p` on a stuck simulation in the same shell."""
     office = lab.client("office")
-    build(office, SLEEPS, "-g")
+    build(office, BLOCKS, f"-g '-DCALL={call}' {options}")
     script = (
-        "coproc ./program; read -u ${COPROC[0]}; pid=$(pgrep -x -P $COPROC_PID program || echo $COPROC_PID); gdb -nx -batch -ex"
-        " bt ./program $pid 2>&1 || true; kill $pid"
+        "coproc ./program; read -u ${COPROC[0]}; pid=$(pgrep -x -P $COPROC_PID program || echo $COPROC_PID); gdb -nx -batch"
+        f" -ex bt {given} -p $pid 2>&1 || true; kill $pid"
     )
-    assert "in culprit" in office.run(script, *flags).output
+    output = office.run(script, *flags, timeout=240).output
+    assert "culprit ()" in output and "in main ()" in output, output
+
+
+ASKS_THE_KERNEL = r"""#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int main(int count, char** words, char** rest) {
+  char vector[4096];
+  unsigned long field[53], heap = (unsigned long)sbrk(0);
+  while (*rest++) {}
+  FILE* stat = fopen("/proc/self/stat", "r");
+  fscanf(stat, "%*s %*s %*s");
+  for (int i = 4; i < 53; i++) fscanf(stat, "%lu", &field[i]);
+  printf("%d %d %d %d %d\n", !memcmp(vector, rest, fread(vector, 1, sizeof vector, fopen("/proc/self/auxv", "r"))),
+         field[26] <= (unsigned long)main && (unsigned long)main < field[27], field[28] == (unsigned long)(words - 1),
+         field[47] == heap, field[48] == (unsigned long)*words && field[49] - field[48] == sizeof "./program a ");
+}"""
+
+
+@pytest.mark.parametrize("options", ["-pie", "-no-pie"])
+def test_proc_describes_the_program_and_not_the_runtime(lab, options):
+    office = lab.client("office")
+    build(office, ASKS_THE_KERNEL, options)
+    assert office.run("./program a ''").output == office.plain("./program a ''").output == "1 1 1 1 1\n"
 
 
 FINDS_ITSELF = r"""#include <stdio.h>
@@ -133,22 +153,20 @@ def test_a_program_of_the_share_finds_its_own_file_in_its_maps(lab, language, fl
         assert "program::main" in office.run("RUST_BACKTRACE=1 ./program", *flags, status=101).errors
 
 
-@pytest.mark.known_bug("user4", controls=["control"])
-@pytest.mark.parametrize("how", ["static_libasan", "static_liblsan", "preloaded", "control"])
+@pytest.mark.parametrize("how", ["static_libasan", "static_liblsan", "stripped", "only_linked", "preloaded", "control"])
 def test_a_sanitized_program_that_does_not_leak_passes(lab, how):
-    """P143; jobs.md and all-day.md: programs "built with AddressSanitizer or LeakSanitizer" run on the plain mount.
-
-    With -static-libasan, or with the runtime in LD_PRELOAD (as for a sanitized Python, VPI or DPI module), a correct program
-    ends with "LeakSanitizer has encountered a fatal error" and status 1 or 23, or with no word if it has closed its standard
-    error. run/runtime/loader/leak_checkers.cc:27 looks only for __asan_init or __lsan_init among the program's dynamic
-    symbols."""
+    """P143. A leak checker traces its own process as that exits, so it must run on the plain mount, however it is linked."""
     office = lab.client("office")
+    # Linked statically, GCC 12's LeakSanitizer does not start anywhere unless some library has this function.
+    build(office, "void cfree() {}", "-shared -w", name="cfree.so")
     build(
         office,
         "int main() {}",
         {
             "static_libasan": "-fsanitize=address -static-libasan",
-            "static_liblsan": "-fsanitize=leak -static-liblsan",
+            "static_liblsan": "-fsanitize=leak -static-liblsan -Wl,--no-as-needed,./cfree.so",
+            "stripped": "-fsanitize=address -static-libasan -s",
+            "only_linked": "-Wl,--no-as-needed -llsan",
             "preloaded": "",
             "control": "-fsanitize=address",
         }[how],
@@ -162,25 +180,22 @@ def test_a_sanitized_program_that_does_not_leak_passes(lab, how):
     office.run(script)
 
 
-@pytest.mark.known_bug("user5", controls=["control"])
 @job_or_waiting
 def test_the_heap_of_a_program_at_a_fixed_address_follows_its_data(lab, flags):
-    """P1, P103, P104.
-
-    Linux puts the heap of a program that is not position-independent just above its data, in the lowest 2 GiB. Old C code that
-    calls a function without its prototype, or keeps a pointer in an int, relies on that. In a job it gets SIGSEGV. The program
-    inherits the break of ahead-runtime (run/runtime/layout.ld), since `brk` is not trapped."""
+    """P1, P103, P104. Linux puts it in the lowest 2 GiB. Old C code that calls a function without its prototype, or keeps a
+    pointer in an int, relies on that."""
     office = lab.client("office")
     build(office, '#include <stdlib.h>\nint main() { int kept = (long)calloc(1, 9); return *(char*)(long)kept; }', "-no-pie")
     office.plain("./program")
     office.run("./program", *flags)
 
 
-def move_program_headers_to_the_end(path):
+def move_program_headers_to_the_end(path, unused):
     """As BOLT does: a new segment at the end of the file holds the table."""
     image = bytearray(path.read_bytes())
     (start,), (count,) = struct.unpack_from("Q", image, 32), struct.unpack_from("H", image, 56)
     headers = [list(struct.unpack_from("IIQQQQQQ", image, start + 56 * i)) for i in range(count)]
+    headers, count = headers + [[0] * 8] * unused, count + unused
     loads = [header for header in headers if header[0] == 1]
     offset = -(-max(len(image), loads[-1][3] + loads[-1][6] - loads[0][3]) // 4096) * 4096
     place = [4, offset, loads[0][3] + offset, loads[0][3] + offset, 56 * (count + 1), 56 * (count + 1)]
@@ -190,15 +205,12 @@ def move_program_headers_to_the_end(path):
     path.write_bytes(image.ljust(offset, b"\0") + b"".join(struct.pack("IIQQQQQQ", *header) for header in headers))
 
 
-@pytest.mark.known_bug("user6", controls=["control"])
 @job_or_waiting
-def test_a_program_whose_headers_have_been_moved_runs(lab, flags):
-    """P103, P1, P104. A sound program whose table of program headers lies beyond its first 4 KiB gives "Exec format error" in a
-    job.
-
-    run/runtime/loader/elf.cc:54 refuses it, and exec.cc:223 does not leave it to the kernel as it does a 32-bit one."""
+@pytest.mark.parametrize("unused", [0, 55])
+def test_a_program_whose_headers_have_been_moved_runs(lab, flags, unused):
+    """P103, P1, P104. The runtime loads it, or leaves it to the kernel if the table is very long."""
     office = lab.client("office")
     build(office, '#include <stdio.h>\nint main() { puts("runs"); }')
-    move_program_headers_to_the_end(office.mount / "program")
+    move_program_headers_to_the_end(office.mount / "program", unused)
     assert office.plain("./program").output == "runs\n"
     assert office.run("./program", *flags).output == "runs\n"

@@ -2,4 +2,5 @@
    lie with its code, which spares each process a mapping and two faults. */
 SECTIONS {
   .data.rel.ro (READONLY) : { *(.data.rel.ro*) *(.got) *(.got.plt) }
+  .dynamic (READONLY) : { KEEP(*(.dynamic)) }
 } INSERT AFTER .rodata;

@@ -4,6 +4,7 @@
 #include "run/runtime/arch/thread_layout.h"
 
 #define RED_ZONE 128
+#define FRAME_REGISTER(index) (40+8*(index))  // in ucontext_t
 #define FUNCTION(name) .globl name; .hidden name; .type name, @function; name
 
   .section .text.startup, "ax"  // beside start_runtime
@@ -38,6 +39,36 @@ FUNCTION(relay_entry):
   syscall
 .endm
 
+// For debuggers, which must get from the runtime's stack to the program's.
+#define DWARF_RBX 3
+#define DWARF_RSP 7
+#define DWARF_RIP 16
+#define DWARF_PLACE(base, offset) (0x70 + base), ((offset) & 0x7f) | 0x80, (offset) >> 7
+.macro saved_at register, base, offset
+  .cfi_escape 0x10, \register, 3, DWARF_PLACE(\base, \offset)  // DW_CFA_expression
+.endm
+.macro begin_unwinding base, rsp_offset, rip_offset
+  .cfi_startproc simple
+  .cfi_signal_frame
+  .cfi_escape 0x0f, 4, DWARF_PLACE(\base, \rsp_offset), 0x06  // DW_CFA_def_cfa_expression, DW_OP_deref
+  saved_at DWARF_RIP, \base, \rip_offset
+.endm
+.macro end_unwinding
+  nop  // where the call returns to
+  .cfi_endproc
+.endm
+// %rbx points to the Frame.
+.macro call_for_frame function
+  begin_unwinding DWARF_RBX, FRAME_REGISTER(15), FRAME_REGISTER(16)
+  saved_at DWARF_RBX, DWARF_RBX, FRAME_REGISTER(11)
+  saved_at 6, DWARF_RBX, FRAME_REGISTER(10)  // %rbp
+  .irp number, 12, 13, 14, 15
+  saved_at \number, DWARF_RBX, FRAME_REGISTER(\number-8)
+  .endr
+  call \function
+  end_unwinding
+.endm
+
 // enter_program(entry, stack, const uint64_t* mask)
 FUNCTION(enter_program):
   mov %rdi, %r12
@@ -52,7 +83,8 @@ FUNCTION(enter_program):
 FUNCTION(trap_entry):
   and $-16, %rsp
   mov %rdx, %rdi
-  call handle_trap
+  mov %rdx, %rbx
+  call_for_frame handle_trap
   mov %rax, %rdi
 // return_through(Frame*)
 FUNCTION(return_through):
@@ -69,7 +101,7 @@ FUNCTION(signal_entry):
   jne defer_signal
   mov %rdx, %rbx
   and $-16, %rsp
-  call handle_signal
+  call_for_frame handle_signal
   mov %rbx, %rdi
   jmp return_through
 
@@ -115,7 +147,7 @@ FUNCTION(freeze_entry):
   jne end_sleep
   mov %rdx, %rbx
   and $-16, %rsp
-  call handle_reminder
+  call_for_frame handle_reminder
   mov %rbx, %rdi
   jmp return_through
 
@@ -130,7 +162,9 @@ FUNCTION(fast_entry):
   push %\register
   .endr
   mov %rsp, %rdi
+  begin_unwinding DWARF_RSP, 64, 56
   call handle_fast_call
+  end_unwinding
   .irp register, r11, rdi, rsi, rdx, r10, r8, r9, rcx
   pop %\register
   .endr
@@ -270,5 +304,11 @@ FUNCTION(clone_calling):
 1:
   mov %rsp, %rdi
   call *%r9
+
+// See kernel/debugger_list.h.
+  .section .dynamic, "a"
+  .balign 8
+  .quad 21, debuggers_view  // DT_DEBUG
+  .quad 0, 0
 
   .section .note.GNU-stack, "", @progbits

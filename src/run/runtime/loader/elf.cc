@@ -24,7 +24,7 @@ bool add_segment(ElfImage& image, const Elf64_Phdr& header, uint64_t headers_off
   if (image.segment_count == ElfImage::kMaxSegments || header.p_filesz > header.p_memsz)
     return false;
   if (std::max({header.p_vaddr, header.p_memsz, header.p_offset}) >= kAddressLimit) return false;
-  if (header.p_vaddr % kPage != header.p_offset % kPage) return false;
+  if (header.p_filesz > 0 && header.p_vaddr % kPage != header.p_offset % kPage) return false;
   const uint64_t start = header.p_vaddr / kPage * kPage;
   image.start = image.segment_count == 0 ? start : std::min(image.start, start);
   image.end = std::max(image.end, (header.p_vaddr + header.p_memsz + kPage - 1) / kPage * kPage);
@@ -46,27 +46,35 @@ std::string_view trimmed(std::string_view text) {
 
 }  // namespace
 
-std::optional<ElfImage> parse_elf(std::string_view head) {
+std::optional<HeaderTable> find_header_table(std::string_view head) {
   if (head.size() < sizeof(Elf64_Ehdr) || !head.starts_with(ELFMAG)) return std::nullopt;
   const auto file = read_at<Elf64_Ehdr>(head, 0);
   if (file.e_ident[EI_CLASS] != ELFCLASS64 || file.e_machine != EM_X86_64) return std::nullopt;
   if ((file.e_type != ET_EXEC && file.e_type != ET_DYN) || file.e_phentsize != sizeof(Elf64_Phdr))
     return std::nullopt;
-  if (file.e_phoff > head.size() ||
-      file.e_phnum > (head.size() - file.e_phoff) / sizeof(Elf64_Phdr))
-    return std::nullopt;
+  const HeaderTable table{file.e_phoff, file.e_phnum * sizeof(Elf64_Phdr)};
+  constexpr size_t kKernelsMost = 64 * kKiB;
+  if (table.offset >= kAddressLimit || table.bytes > kKernelsMost) return std::nullopt;
+  return table;
+}
 
+std::optional<ElfImage> parse_elf(std::string_view head, std::string_view table) {
+  const std::optional<HeaderTable> wanted = find_header_table(head);
+  if (!wanted || table.size() < wanted->bytes) return std::nullopt;
+  const auto file = read_at<Elf64_Ehdr>(head, 0);
   ElfImage image;
   image.relocatable = file.e_type == ET_DYN;
   image.entry = file.e_entry;
   image.header_count = file.e_phnum;
   for (size_t i = 0; i < file.e_phnum; i++) {
-    const auto header = read_at<Elf64_Phdr>(head, file.e_phoff + i * sizeof(Elf64_Phdr));
+    const auto header = read_at<Elf64_Phdr>(table, i * sizeof(Elf64_Phdr));
     if (header.p_type == PT_LOAD && !add_segment(image, header, file.e_phoff)) return std::nullopt;
     if (header.p_type == PT_GNU_STACK) image.executable_stack = header.p_flags & PF_X;
-    if (header.p_type == PT_DYNAMIC)
+    if (header.p_type == PT_DYNAMIC) {
+      image.dynamic_address = header.p_vaddr;
       image.dynamic_offset = header.p_offset, image.dynamic_bytes = header.p_filesz;
-    if (header.p_type == PT_INTERP) {
+    }
+    if (header.p_type == PT_INTERP && image.interpreter_bytes == 0) {
       if (header.p_filesz < 2 || header.p_filesz > kMaxPath) return std::nullopt;
       image.interpreter_offset = header.p_offset;
       image.interpreter_bytes = header.p_filesz;

@@ -6,8 +6,8 @@
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
-#include "run/runtime/loader/elf.h"
 #include "run/runtime/loader/leak_checkers.h"
+#include "run/runtime/loader/load.h"
 #include "run/runtime/loader/plain_detection.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/io.h"
@@ -139,6 +139,7 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
   old_path.assign(mine.executable_path.text());
   mine.executable =
       target.in_share ? SharedFile{target.inode.ino, target.folder, target.mount} : SharedFile{};
+  if (target.in_share) set_path_by_inode(mine.executable_path, target.inode.ino);
   if (!target.in_share) absolute_local_path(target.base, target.path, mine.executable_path);
   launch.signal_mask = apparent_mask();
   job().bulk.touch_next(kKiB + sizeof(Handoff));
@@ -218,17 +219,16 @@ long sys_execveat(int base, const char* path, const char* const* given,
     const std::string_view head(buffer, std::max(result, 0L));
     if (const std::optional<Shebang> script = parse_shebang(head)) {
       result = arguments.interpose(*script, name);
-    } else if (const std::optional<ElfImage> image = parse_elf(head)) {
-      const long traces = checks_for_leaks(*image, launch.program_fd, environment);
+    } else if (ElfImage image;
+               result >= 0 && (result = read_image(launch.program_fd, head, image)) == 0) {
+      const long traces = checks_for_leaks(image, launch.program_fd, environment);
       result =
           traces < 0 ? traces
           : traces || plain != PlainKind::none || carries_privileges(target, launch.program_fd)
               ? start_plain(plain, target, name, launch.program_fd, arguments.list(), environment)
               : start(target, launch, arguments.list(), environment);
-    } else if (result >= 0) {
-      result = is_foreign_program(name, head) ? start_plain(plain, target, name, launch.program_fd,
-                                                            arguments.list(), environment)
-                                              : -ENOEXEC;
+    } else if (result == -ENOEXEC && is_foreign_program(name, head)) {
+      result = start_plain(plain, target, name, launch.program_fd, arguments.list(), environment);
     }
     close_program(launch.program_fd);
     AHEAD_PASS(result);

@@ -3,6 +3,7 @@
 #include <elf.h>
 
 #include "run/runtime/kernel/folder_reader.h"
+#include "run/runtime/loader/elf.h"
 
 namespace ahead::run {
 namespace {
@@ -103,7 +104,9 @@ bool carries_privileges(const Target& file, int fd) {
 }
 
 bool is_foreign_program(std::string_view path, std::string_view head) {
-  return is_32_bit_program(head) || has_registered_interpreter(path, head);
+  const std::optional<HeaderTable> table = find_header_table(head);
+  return (table && table->bytes > HeaderTable::kMostBytes) || is_32_bit_program(head) ||
+         has_registered_interpreter(path, head);
 }
 
 }  // namespace ahead::run

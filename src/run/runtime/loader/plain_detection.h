@@ -16,8 +16,8 @@ PlainKind listed_kind_of(std::string_view path, const Target& file);
 // Whether it is setuid or setgid, or has file capabilities. `fd` is open on it.
 bool carries_privileges(const Target& file, int fd);
 
-// Whether the kernel could run a file that is neither a script nor an x86-64 program: it is a
-// 32-bit program, or binfmt_misc has an interpreter for it. `head` is its first bytes.
+// Whether the kernel could run a file that the runtime cannot load: it is a 32-bit program, has
+// very many headers, or binfmt_misc has an interpreter for it. `head` is its first bytes.
 bool is_foreign_program(std::string_view path, std::string_view head);
 
 }  // namespace ahead::run

@@ -28,10 +28,8 @@ void start_again(Handoff& handoff) {
 }
 
 std::span<char> command_line(const InitialStack& stack) {
-  const std::string_view strings = stack.strings();
-  size_t size = 0;
-  for (auto left = stack.top[0]; left > 0; left--) size = strings.find('\0', size) + 1;
-  return {const_cast<char*>(strings.data()), size};
+  const std::string_view line = stack.command_line();
+  return {const_cast<char*>(line.data()), line.size()};
 }
 
 }  // namespace

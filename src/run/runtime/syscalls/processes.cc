@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/kernel/debugger_list.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
@@ -361,6 +362,7 @@ long sys_exit(int status) {
 }
 
 long sys_set_tid_address(int* address) {
+  list_libraries_for_debuggers();  // glibc's dynamic linker calls this once it has loaded them
   sys(SYS_set_tid_address, thread().clear_tid = address);
   return thread().tid;
 }
