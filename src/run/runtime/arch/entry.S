@@ -305,10 +305,12 @@ FUNCTION(clone_calling):
   mov %rsp, %rdi
   call *%r9
 
-// See kernel/debugger_list.h.
+// See kernel/debugger_list.h. The simulator has a real one.
+#ifndef AHEAD_SIMULATED_KERNEL
   .section .dynamic, "a"
   .balign 8
   .quad 21, debuggers_view  // DT_DEBUG
   .quad 0, 0
+#endif
 
   .section .note.GNU-stack, "", @progbits
