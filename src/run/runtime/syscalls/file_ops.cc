@@ -14,6 +14,7 @@
 #include "run/runtime/syscalls/locks.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/options.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/terminals.h"
@@ -71,7 +72,7 @@ class HarmlessOps final : public FileOps {
   long sync(int fd) const override { return sys(SYS_fsync, fd); }
   long set_flags(int fd, int flags) const override { return sys(SYS_fcntl, fd, F_SETFL, flags); }
   long control(int fd, unsigned request, long argument) const override {
-    return sys(SYS_ioctl, fd, request, argument);
+    return pass_by_option(syscall_args(SYS_ioctl, fd, request, argument));
   }
 };
 

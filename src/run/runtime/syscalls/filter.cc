@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/mutexes.h"
+#include "run/runtime/syscalls/options.h"
 #include "run/runtime/syscalls/table.h"
 
 extern "C" const char __executable_start[];
@@ -126,7 +127,7 @@ long install_filter() {
     filter.unless(kArena >> 32, kPointersLength - 3 * (i + 1));
   }
   filter.give(SECCOMP_RET_ALLOW);
-  constexpr size_t kAdviceLength = 2 + std::size(kAdviceAboutFork);
+  constexpr size_t kAdviceLength = 5 + std::size(kAdviceAboutFork);
   filter.load_place_of_argument(0);
   filter.unless(kArena >> 32, 1 + 2 * std::size(kOnMemory) + 1 + kAdviceLength + 5);
   filter.load(offsetof(seccomp_data, nr));
@@ -136,9 +137,12 @@ long install_filter() {
   }
   filter.when(SYS_madvise, kAdviceLength);
   filter.load(offsetof(seccomp_data, args[2]));
+  filter.when_at_most(kLastOrdinaryAdvice, 2 + std::size(kAdviceAboutFork));
+  filter.unless(MADV_REMOVE, 1 + std::size(kAdviceAboutFork));
   for (size_t left = std::size(kAdviceAboutFork); left > 0; left--)
     filter.unless(kAdviceAboutFork[left - 1], left);
   filter.give(SECCOMP_RET_ALLOW);
+  filter.load(offsetof(seccomp_data, nr));
   filter.when(SYS_mmap, 4);
   filter.load(offsetof(seccomp_data, args[3]));
   filter.keep_bits(MAP_ANONYMOUS | MAP_SHARED);

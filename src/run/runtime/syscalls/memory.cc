@@ -9,6 +9,7 @@
 #include "run/runtime/mm/patch.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/local_locks.h"
+#include "run/runtime/syscalls/options.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/content.h"
@@ -512,7 +513,7 @@ long sys_madvise(const SyscallArgs& call) {
   const int advice = static_cast<int>(call.arguments[2]);
   if (std::ranges::count(kAdviceAboutFork, advice) > 0)
     return advise_about_fork(start, length ?: call.arguments[1], advice);
-  if (advice != MADV_REMOVE) return call_now(call);
+  if (advice != MADV_REMOVE) return pass_by_option(call);
   // It punches a hole in the file.
   AHEAD_PASS(make_real(start, length));
   return pass(call, "", "shared memory");

@@ -8,6 +8,7 @@
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/groups.h"
+#include "run/runtime/syscalls/options.h"
 #include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/streams.h"
@@ -126,7 +127,7 @@ long sys_getsockopt(const SyscallArgs& call) {
   // Asking for a socket's error also clears it, which no rollback could take back.
   const bool takes_error =
       static_cast<int>(a[1]) == SOL_SOCKET && static_cast<int>(a[2]) == SO_ERROR;
-  AHEAD_PASS(takes_error ? pass(call, "", "a socket") : call_now(call));
+  AHEAD_PASS(takes_error ? pass(call, "", "a socket") : pass_by_option(call));
   const bool names_peer =
       static_cast<int>(a[1]) == SOL_SOCKET && static_cast<int>(a[2]) == SO_PEERCRED;
   if (names_peer && *reinterpret_cast<const socklen_t*>(a[4]) >= sizeof(pid_t)) {

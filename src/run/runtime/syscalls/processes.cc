@@ -11,6 +11,7 @@
 #include "run/runtime/kernel/debugger_list.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/syscalls/mutexes.h"
+#include "run/runtime/syscalls/options.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/signals.h"
 #include "run/runtime/vfs/streams.h"
@@ -421,15 +422,15 @@ long sys_prctl(const SyscallArgs& call) {
     case PR_SET_NAME:
     case PR_GET_NAME:
     case PR_CAPBSET_READ:
-      return call_now(call);
+      return pass_by_option(call);
     default:
       program().note_untracked_state();
-      return call_now(call);
+      return pass_by_option(call);
   }
 }
 
 long sys_arch_prctl(const SyscallArgs& call) {
-  return call.arguments[0] == ARCH_SET_GS ? -EPERM : call_now(call);
+  return call.arguments[0] == ARCH_SET_GS ? -EPERM : pass_by_option(call);
 }
 
 long sys_ptrace() {

@@ -86,7 +86,7 @@ constexpr Rule kRules[] = {
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), STORES(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), BY(harmless, pkey_mprotect, sys_mprotect),
     OWN(undoable, mmap), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning), OWN(waits, remap_file_pages),
-    OWN(undoable, memfd_create), REFUSED(userfaultfd),
+    OWN(undoable, memfd_create), REFUSED(userfaultfd), REFUSED(mseal),
 
     // Reading and writing.
     OWN(undoable, read), BY(undoable, pread64, sys_read), BY(undoable, readv, sys_read),
@@ -102,6 +102,7 @@ constexpr Rule kRules[] = {
     BY(harmless, sync_file_range, take_advice) | kFinishesWrites,
     OWN(undoable, splice), OWN(undoable, tee), OWN(undoable, vmsplice),
     WAITS(syncfs, "f") | kFinishesWrites, WAITS(sync, "") | kFinishesWrites,
+    WAITS(cachestat, "f"), WAITS(quotactl_fd, "f"), WAITS(finit_module, "f"),
     OWN(waits, io_setup), OWN(waits, io_submit), REFUSED(io_uring_setup),
 
     // Descriptors.
@@ -175,6 +176,7 @@ constexpr Rule kRules[] = {
     WAITS(process_vm_readv, "i"), WAITS(process_vm_writev, "i"), OWN(refused, ptrace),
     REFUSED(rseq), OWN(undoable, pidfd_open), OWN(undoable, pidfd_send_signal), REFUSED(seccomp), REFUSED(unshare), REFUSED(setns),
     REFUSED(chroot), REFUSED(pivot_root), REFUSED(landlock_create_ruleset), REFUSED(futex_waitv),
+    REFUSED(futex_wake), REFUSED(futex_wait), REFUSED(futex_requeue),
     OWN(waits, semop), BY(waits, semtimedop, sys_semop), BY(waits, mq_notify, claim_for_real_process),
 
     // Users, and the machine.

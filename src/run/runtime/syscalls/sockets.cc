@@ -11,6 +11,7 @@
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/options.h"
 #include "run/runtime/syscalls/own_connections.h"
 #include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pass.h"
@@ -138,7 +139,7 @@ long leave_to_kernel(const SyscallArgs& call) {
 }  // namespace
 
 long sys_socket(int domain, int type, int protocol) {
-  OwnedFd made(sys(SYS_socket, domain, type, protocol));
+  OwnedFd made(pass_by_option(syscall_args(SYS_socket, domain, type, protocol)));
   AHEAD_PASS(made.get());
   AHEAD_PASS(with_job_lock([] { return 0L; }));  // which waits at the cap
   const long fd = count_holders(made.keep(), type & SOCK_CLOEXEC, false);

@@ -6,7 +6,12 @@
 #include "run/runtime/kernel/waiting.h"
 
 // Newer than Debian 12's headers.
+#define SYS_cachestat 451
 #define SYS_fchmodat2 452
+#define SYS_futex_wake 454
+#define SYS_futex_wait 455
+#define SYS_futex_requeue 456
+#define SYS_mseal 462
 #define SYS_setxattrat 463
 #define SYS_getxattrat 464
 #define SYS_listxattrat 465
