@@ -8,17 +8,23 @@ Found by: the review that listed the bugs
 **Cause.** Each user has a node of their own for a file, and the kernel has one entry for its name. When a look-up gives another node, `d_invalidate`
 detaches the mounts on that entry.
 
-**Fix.** The target of `mount` or `move_mount` gets the node that all users share for a program, through which nobody can write. Others' looks, reads
-and watches then find that same node.
+**Fix.** The target of `mount` or `move_mount` gets one node for all users (`client/fuse/covered_files.h`). At first that was a program's node, which serves one
+version and no writer, so any write, and any read after one, still ended the mount. The name now keeps its node for as long as some mount table shows a mount on
+it, or the call that makes one is under way. Writes pass by that node's pages, as they do through another user's descriptor.
 
-**What was weighed.** To give the others Alice's own node would cover writers too. But then her watch would hear them, and pages that they fill would
-be hers to read after she has lost the right. To refuse them would let anybody close a file to its writers by mounting on it.
+From Linux 6.6 on, a descriptor for both reading and writing can be mapped whatever the daemon says, and could then store to pages that other users read, even after
+its user is shut out. So that open gives `ETXTBSY`, if the mounter may write the file and so could destroy it anyway. A mere reader must not be able to close a
+file to its writers, so their mount ends instead.
 
-**What remains.** A writer on the host needs a node of their own, and so still ends the mount, as does an open from outside the sandbox after the
-content has changed. That now holds for the sandbox's own user too, outside it. A target that is named through `/proc/self/fd` is not recognised. A
-name that is refused to one user can still be dropped for all. A mount of the share for each user would end all of these.
+**What was weighed.** To give the others Alice's own node would need no notice of her mount. But then her watch would hear them, and pages that they fill would
+be hers to read after she has lost the right. To mount again behind each writer would leave the file bare for a moment. Passthrough could lead an open of the common
+node to the user's own, but the kernel refuses a backing file on the same file system.
 
-**Cost.** None for other files.
+**What remains.** That reader's mount. A target that is named through a symlink or `/proc/self/fd` is not recognised: it is looked up by an ordinary open, which
+could as well be for a bind mount's source, and that must be writable. The node is given up when somebody who has it open is shut out, or they would read on. Kernels
+that drop a name when it is refused to one user also unmount what is below it; Linux 7.3 did not, in a trial of six kinds of refusal. A mount of the share for each user
+would end all of these, but [needs a namespace for each login](../one-mount-for-all.md).
 
-**Test.** `test_another_user_of_a_shared_host_unmounts_nothing_of_mine` and `test_a_file_stays_covered_while_another_user_reads_it`. The like test
-with a writer is an expected failure.
+**Cost.** None for other files. An open of a covered file from outside the sandbox searches `/proc`, and keeps none of its cached pages.
+
+**Test.** `tests/system/test_shared_host_neighbours.py`. The last two are expected failures.

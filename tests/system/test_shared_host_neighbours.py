@@ -3,6 +3,8 @@ import subprocess
 
 import pytest
 from controls import trigger
+from harness import PYTHON
+from harness.lab import KERNEL
 from test_shared_host import ALICE, BOB, EVE, Login
 
 
@@ -36,20 +38,84 @@ def test_a_fifo_that_others_may_only_write_joins_them_to_its_owner_or_refuses_th
     assert writer.status == 1 or reader.finish(None).output == "word\n"
 
 
-def hidden_file_after(lab, use):
-    """What Alice's sandbox finds under a name that it has covered, once Bob has used that name."""
-    lab.client("centre", user="0:0").plain("echo real >config; chmod 666 config")
-    host = lab.shared_host("farm")
-    script = "mount --bind /dev/null config; echo; read; cat config"
-    sandbox = Login(host, ALICE).start(script, "unshare", "-rm", stdin=subprocess.PIPE)
-    sandbox.read_line(), Login(host, BOB).plain(use), sandbox.tell()
-    return sandbox.finish().output
+COVER = "mount --bind /dev/null config"
+
+
+class Sandbox:
+    """Alice's, in which she has covered a file of the share."""
+
+    def __init__(self, lab, rights="chmod 666 config", cover=COVER):
+        self.centre = lab.client("centre", user="0:0")
+        self.centre.plain(f"chmod 777 .; echo real >config; {rights}")
+        host = lab.shared_host("farm")
+        self.alice, self.bob = Login(host, ALICE), Login(host, BOB)
+        self.shell = self.alice.start(f"{cover}; echo; read; cat config", "unshare", "-rm", stdin=subprocess.PIPE)
+        assert self.shell.read_line() == "\n", self.shell.errors
+
+    def finds(self):
+        """What is under that name by now. That ends the sandbox."""
+        self.shell.tell()
+        return self.shell.finish().output
 
 
 def test_a_file_stays_covered_while_another_user_reads_it(lab):
-    assert hidden_file_after(lab, "grep real config") == ""
+    sandbox = Sandbox(lab)
+    assert sandbox.bob.plain("cat config").output == "real\n"
+    sandbox.centre.plain("echo new >config")
+    assert sandbox.bob.plain("cat config").output == "new\n"
+    assert sandbox.finds() == ""
+
+
+@pytest.mark.parametrize("who", ["bob", "alice"])
+@pytest.mark.parametrize("use, content", [
+    ("echo more >>config", "real\nmore\n"),
+    ("echo new >config", "new\n"),
+    ("truncate -s 2 config; touch config", "re"),
+    ("ln config link; printf R 1<>link; echo more >>config", "Real\nmore\n"),
+    (f"echo new >config; unshare -rm {COVER}", "new\n"),
+], ids=["append", "overwrite", "truncate", "other_link", "second_cover"])
+def test_a_file_stays_covered_while_it_is_written_from_outside(lab, who, use, content):
+    sandbox = Sandbox(lab)
+    assert getattr(sandbox, who).plain(f"{use}; cat config").output == content
+    assert sandbox.centre.plain("cat config").output == content
+    assert sandbox.finds() == ""
+
+
+@pytest.mark.skipif(KERNEL < (6, 6), reason="no such descriptor can be mapped there, so it is allowed")
+def test_a_covered_file_cannot_be_opened_for_a_writable_mapping_until_it_is_uncovered(lab):
+    sandbox = Sandbox(lab)
+    assert "Text file busy" in sandbox.bob.plain("printf R 1<>config", status=1).errors
+    assert sandbox.finds() == ""
+    assert sandbox.bob.plain("printf R 1<>config; cat config").output == "Real\n"
+
+
+def test_a_reader_who_covers_a_file_does_not_close_it_to_its_writer(lab):
+    sandbox = Sandbox(lab, f"chown {BOB} config; chmod 644 config")
+    assert sandbox.bob.plain("printf R 1<>config; cat config").output == "Real\n"
+
+
+def test_a_user_who_is_shut_out_of_a_covered_file_neither_reads_on_nor_spoils_it(lab):
+    sandbox = Sandbox(lab, f"chown {BOB} config; chmod 644 config")
+    script = """import mmap
+pages = mmap.mmap(3, 0, prot=mmap.PROT_READ)
+print(pages[:4].decode(), flush=True), input(), print(pages[:4].decode())"""
+    eve = Login(sandbox.bob.host, EVE).start(f"{PYTHON} -c '{script}' 3<config", stdin=subprocess.PIPE)
+    assert eve.read_line() == "real\n", eve.errors
+    assert sandbox.bob.plain("chmod 600 config; echo mine >config; cat config").output == "mine\n"
+    eve.tell()
+    assert "mine" not in eve.finish(None).output
 
 
 @pytest.mark.known_bug("known16")
-def test_a_file_stays_covered_while_another_user_writes_it(lab):
-    assert hidden_file_after(lab, "echo more >>config") == ""
+@pytest.mark.skipif(KERNEL < (6, 6), reason="no such descriptor can be mapped there, so it needs no node of its own")
+def test_a_file_that_a_reader_has_covered_stays_so_while_its_owner_updates_it(lab):
+    sandbox = Sandbox(lab, f"chown {BOB} config; chmod 644 config")
+    sandbox.bob.plain("printf R 1<>config")
+    assert sandbox.finds() == ""
+
+
+@pytest.mark.known_bug("known16")
+def test_a_file_that_was_covered_through_a_descriptor_stays_so_while_another_user_reads_it(lab):
+    sandbox = Sandbox(lab, cover="mount --no-canonicalize --bind /dev/null /proc/self/fd/3 3<config")
+    sandbox.bob.plain("cat config")
+    assert sandbox.finds() == ""

@@ -154,6 +154,7 @@ void forget(fuse_req_t request, fuse_ino_t number, uint64_t times) {
   if (SyncBarriers::is_barrier(number)) return fuse_reply_none(request);
   const Node node = node_at(number);
   if (node.program) mount.host->programs().forget(node, times);
+  if (node == CoveredFiles::node_of(node.ino)) mount.host->covered_files().forget(node.ino, times);
   for (MountState* user : mount.all_users()) {
     if (node == own_node(*user, node.ino)) user->handles.forget_pages(node.ino);
     if (node == Node{node.ino}) user->dentries.forgot(node.ino, times);

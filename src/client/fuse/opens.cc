@@ -150,7 +150,10 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
   if (alias_of(node) && request.walk().met_source_again()) return request.walk().start_again();
   // The kernel lets a writer come this far only if nobody runs the program. It will walk again.
   if (const Node program = node_at(node); program.program && (access_for(file->flags) & W_OK)) {
-    AHEAD_TRY(presume_access(request, program.ino, access_for(file->flags)));
+    const int rights = access_for(file->flags);
+    AHEAD_TRY(presume_access(request, program.ino, rights));
+    if (program == CoveredFiles::node_of(program.ino))
+      AHEAD_TRY(request.mount.host->covered_files().admit_writer(request, program.ino, rights));
     if (request.mount.host->programs().retire(program) && !request.walk().may_be_last())
       return request.walk().start_again();
   }

@@ -15,6 +15,7 @@
 #include <future>
 #include <shared_mutex>
 
+#include "client/fuse/covered_files.h"
 #include "client/fuse/spool_replay.h"
 #include "client/fuse/user_nodes.h"
 #include "client/office/office_cache.h"
@@ -43,6 +44,7 @@ class SharedHost {
   // All who have come so far. They stay for as long as the daemon.
   std::vector<MountState*> users() const;
   Programs& programs() { return programs_; }
+  CoveredFiles& covered_files() { return covered_files_; }
 
  private:
   struct Started {
@@ -86,6 +88,7 @@ class SharedHost {
 
   std::unique_ptr<Client> roots_client_;
   Programs programs_;
+  CoveredFiles covered_files_;
   mutable std::shared_mutex mutex_;
   bool is_stopped_ = false;
   std::atomic<Time> credentials_changed_ = 0;

@@ -1,6 +1,5 @@
 #include "client/fuse/user_nodes.h"
 
-#include <filesystem>
 #include <thread>
 
 #include "client/fuse/shared_host.h"
@@ -53,31 +52,6 @@ bool turns_out_closed(MountState& user, const Inode& file) {
   return now && now->content_version == file.content_version;
 }
 
-// A bind mount's source must keep its user's own node, or it could not be written.
-bool is_mount_target(Request& request, const std::string& name) {
-  const std::optional<SystemCall>& call = request.walk().call();
-  return call && !name.empty() && std::filesystem::path(call->mount_target).filename() == name &&
-         (std::filesystem::path(call->mount_source).filename() != name ||
-          call->mount_target.find(request.mount.self_access.mount_path()) != std::string::npos);
-}
-
-// The node that keeps a mount on the file in place, if that will do for the caller.
-std::optional<Node> node_under_mount(Request& request, const Inode& file) {
-  Programs& programs = request.mount.host->programs();
-  const std::string name = request.walk().place_of(file.ino).name;
-  if (is_mount_target(request, name) && request.mount.share.user().may(R_OK, file)) {
-    programs.look_up(file, true);
-    programs.note_mount_point(file.ino);
-    return Node{.ino = file.ino, .program = file.content_version};
-  }
-  const std::optional<SystemCall>& call = request.walk().call();
-  if (!programs.may_be_mount_point(file.ino) ||
-      !((call && call->only_looks()) || has_mount_point_called(request.thread, name)))
-    return std::nullopt;
-  const std::optional<Version> version = programs.look_up_mount_point(file.ino);
-  return version ? std::optional(Node{.ino = file.ino, .program = version}) : std::nullopt;
-}
-
 }  // namespace
 
 bool Programs::look_up(const Inode& file, bool runs) {
@@ -89,24 +63,6 @@ bool Programs::look_up(const Inode& file, bool runs) {
   }
   if (runs) programs_[file.ino] = {file.content_version, 1};
   return runs;
-}
-
-void Programs::note_mount_point(Ino file) {
-  const std::lock_guard lock(mutex_);
-  if (programs_.contains(file)) programs_.at(file).may_be_mount_point = true;
-}
-
-bool Programs::may_be_mount_point(Ino file) {
-  const std::lock_guard lock(mutex_);
-  return programs_.contains(file) && programs_.at(file).may_be_mount_point;
-}
-
-std::optional<Version> Programs::look_up_mount_point(Ino file) {
-  const std::lock_guard lock(mutex_);
-  const auto known = programs_.find(file);
-  if (known == programs_.end()) return std::nullopt;
-  known->second.look_ups++;
-  return known->second.version;
 }
 
 void Programs::forget(const Node& node, uint64_t times) {
@@ -135,7 +91,7 @@ Node node_to_give(Request& request, const Inode& inode, bool by_number) {
   const Node own = own_node(mount, inode.ino);
   if (!inode.is_file()) return may_share_node(mount.share.user(), inode) ? Node{inode.ino} : own;
   if (by_number || request.is_self_access()) return own;
-  if (const std::optional<Node> covered = node_under_mount(request, inode)) return *covered;
+  if (mount.host->covered_files().look_up(request, inode)) return CoveredFiles::node_of(inode.ino);
   const std::optional<SystemCall>& call = request.walk().call();
   const bool runs = call && call->runs && mount.share.user().may(X_OK, inode);
   // The kernel refuses to run a file that is open for writing, if it is the same node.
@@ -158,18 +114,20 @@ Status check_unasked_use(Request& request, const Inode& found) {
   return is_forbidden(user, *confirmed, request.walk()) ? Error{EACCES} : Status();
 }
 
+bool is_open_to_somebody_shut_out(MountState& mount, const Node& node) {
+  return std::ranges::any_of(mount.all_users(), [&](MountState* user) {
+    return user != &mount && user->handles.has_node_open(number_of(node)) &&
+           !may_still_read(*user, node.ino);
+  });
+}
+
 Result<size_t> read_program(MountState& mount, const Node& node, uint64_t offset,
                             std::span<char> buffer) {
   mount.handles.drain(node.ino);
   for (;;) {
     const Result<Inode> file = mount.share.inode(node.ino);
     AHEAD_TRY(file);
-    const auto is_shut_out = [&](MountState* user) {
-      return user != &mount && user->handles.has_node_open(number_of(node)) &&
-             !may_still_read(*user, node.ino);
-    };
-    if (file->content_version != node.program &&
-        std::ranges::any_of(mount.all_users(), is_shut_out))
+    if (file->content_version != node.program && is_open_to_somebody_shut_out(mount, node))
       return Error{ESTALE};
     Result<size_t> length = mount.share.client().read(*file, offset, buffer);
     if (length || length.error().code != ESTALE) return length;

@@ -7,9 +7,8 @@
 //
 // - A regular file has a node for each user, as if they were on machines of their own.
 // - The kernel has one entry for each name, and when that passes to another node, /proc/PID/exe
-// says
-//   "(deleted)". So a version of a file that is run has one node for all, which nobody can write
-//   through. So has one that something is mounted on, which the kernel would unmount.
+//   says "(deleted)". So a version of a file that is run has one node for all, which nobody can
+//   write through. One that something is mounted on has one too: see covered_files.h.
 // - A FIFO or a socket has one node for those who may use it in every way, and one for each of the
 //   others.
 // - A folder has one node, since getcwd fails in a folder whose entry has passed to another. Those
@@ -28,11 +27,6 @@ class Programs {
  public:
   // Whether a look-up of the file is to give that node. It is from the first that `runs` it.
   bool look_up(const Inode& file, bool runs);
-  // After look_up(), for a file that is about to have something mounted on it.
-  void note_mount_point(Ino file);
-  bool may_be_mount_point(Ino file);
-  // As look_up(), for such a file, though it may have changed since. Gives the node's version.
-  std::optional<Version> look_up_mount_point(Ino file);
   void forget(const Node& node, uint64_t times);
   // Later look-ups give each user's own node. False if they did already.
   bool retire(const Node& node);
@@ -41,7 +35,6 @@ class Programs {
   struct Program {
     Version version = 0;
     uint64_t look_ups = 0;
-    bool may_be_mount_point = false;
   };
 
   std::mutex mutex_;
@@ -57,6 +50,9 @@ Node node_to_give(Request& request, const Inode& inode, bool by_number);
 // EACCES if the caller's system call would use what a look-up has found, without asking, in a way
 // that its mode forbids.
 Status check_unasked_use(Request& request, const Inode& found);
+
+// Whether a user other than that one has the node open, and may no longer read its file.
+bool is_open_to_somebody_shut_out(MountState& mount, const Node& node);
 
 // Reads into the pages of a program's node. ESTALE if the file has changed, and somebody who has
 // the node open may not see that.
