@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from harness import BIN, Job, ahead, eventually, local
+from harness import BIN, PYTHON, Job, ahead, eventually, local
 from rights_rig import UNLISTED_OR_NOT, root  # noqa: F401
 from test_directory import ALICE, directory  # noqa: F401
 from test_found_by_history import ASK, ask
@@ -124,7 +124,6 @@ def test_a_volume_opens_again_once_a_wrong_clock_is_right(lab, wrong):
     assert [one.output for one in later] == ["saved\n"] * 2, [one.errors for one in (meanwhile, *later)]
 
 
-@pytest.mark.known_bug("user1", controls=["control"])
 @needs_root
 @pytest.mark.parametrize(
     "where, group",
@@ -134,11 +133,50 @@ def test_a_volume_opens_again_once_a_wrong_clock_is_right(lab, wrong):
 def test_the_share_stays_open_to_its_user_after_newgrp(lab, where, group):
     """P53, P89, P30; mount.md: "The mount is open to the user who started it".
 
-    After `newgrp project` or `sg project`, every call on the user's own mount gives EACCES, `ls .` included, and `ahead run` says
-    "the current folder is gone from the share". No page of docs/ tells of it.
-    The mount has no allow_other (client/fuse/mount.cc:50), and the kernel then admits only the mounter's uid AND primary gid."""
+    Without allow_other, the kernel admits only the mounter's uid AND primary gid."""
     office = lab.client("office", user="0:0:1")
     command = f"{BIN}/ahead run -- touch made" if where == "starts_a_job" else "touch made"
     script = f"sg {group} -c '{command}'; stat -c %G made"
     assert local(script.replace(command, "touch made"), lab.scratch).output == f"{group}\n"
     assert (office.run if where == "in_a_job" else office.plain)(script).output == f"{group}\n"
+
+
+@needs_root
+def test_the_share_stays_open_after_newgrp_once_its_daemon_has_been_killed(lab):
+    office = lab.client("office", user="0:0:1")
+    office.daemon("kill"), office.daemon("start")
+    assert office.plain("sg daemon -c 'touch made'; stat -c %G made").output == "daemon\n"
+
+
+@needs_root
+@pytest.mark.parametrize("use", ["ls .", "stat .", "stat -f .", "cat file", "touch new", "chmod 777 .", "cat .ahead-inodes/$ino"])
+def test_a_mount_that_admits_its_users_other_groups_refuses_another_user_who_stands_in_it(lab, use):
+    office = lab.client("office", user="0:0:1")
+    start = "chmod 777 .; echo text >file; chmod 666 file; ino=$(stat -c %i file)"
+    stranger = "setpriv --reuid=65534 --regid=0 --clear-groups"
+    assert "Permission denied" in office.plain(f"{start}; ! {stranger} {use}").errors
+    office.plain(f"{start}; {use}; {stranger} sh -c 'echo handed' >log; grep handed log")
+
+
+@pytest.fixture
+def reachable(lab):
+    """A client whose mount point other users can reach."""
+    office = lab.client("office", user="0:0:1")
+    for folder in lab.folder.parent, lab.folder, office.folder:
+        folder.chmod(0o711)
+    office.daemon("stop"), office.daemon("start")
+    return office
+
+
+@needs_root
+def test_a_mount_that_other_users_can_reach_admits_no_other_group_and_a_job_says_so(reachable):
+    """They could watch its root otherwise."""
+    watch = f"import ctypes; c = ctypes.CDLL(None); print(c.inotify_add_watch(c.inotify_init(), b'{reachable.mount}', 0xfff))"
+    assert subprocess.check_output([*PYTHON.split(), "-c", watch], user=65534, cwd="/") == b"-1\n"
+    assert "newgrp" in reachable.plain(f"! sg daemon -c '{BIN}/ahead run -- true'").errors
+
+
+@pytest.mark.known_bug("user1")
+@needs_root
+def test_a_mount_that_other_users_can_reach_stays_open_to_its_user_after_newgrp(reachable):
+    assert reachable.plain("sg daemon -c 'touch made'", status=None).status == 0

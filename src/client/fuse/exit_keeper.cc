@@ -17,6 +17,7 @@
 #include "base/private_folder.h"
 #include "base/program.h"
 #include "client/daemon/exit_table.h"
+#include "client/fuse/admission.h"
 #include "client/fuse/process_exits.h"
 #include "client/fuse/self_access.h"
 #include "wire/local/exit_hold.h"
@@ -183,7 +184,7 @@ void run_exit_keeper(const char* mount_point) {
 
   Exits exits;
   std::vector<std::string> words = {kExitKeeperName, "-oro,subtype=ahead-exits,fsname=ahead-exits"};
-  if (::geteuid() == 0) words.back() += ",allow_other";
+  if (may_allow_other()) words.back() += ",allow_other";
   std::vector<char*> pointers = pointers_to(words);
   fuse_args arguments = FUSE_ARGS_INIT(2, pointers.data());
   const fuse_lowlevel_ops operations = exit_operations();

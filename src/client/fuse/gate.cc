@@ -13,6 +13,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "client/daemon/job_server.h"
+#include "client/fuse/admission.h"
 #include "client/fuse/system_call.h"
 #include "wire/local/mount_table.h"
 
@@ -66,7 +67,7 @@ Result<std::unique_ptr<Gate>> Gate::start(const std::string& folder, bool is_sha
                     fuse_file_info*) { fuse_reply_buf(request, nullptr, 0); }};
   // fusermount3 removes the mount if we are killed, so that the client's folder can be.
   std::string options = "-oro,auto_unmount,subtype=ahead-gate,fsname=ahead-gate";
-  if (is_shared || ::geteuid() == 0) options += ",allow_other";
+  if (may_allow_other()) options += ",allow_other";
   char program[] = "ahead-client";
   char* words[] = {program, options.data()};
   fuse_args arguments = FUSE_ARGS_INIT(2, words);
@@ -148,7 +149,7 @@ void Gate::admit(fuse_req_t request, fuse_ino_t node) {
   const fuse_ctx& caller = *fuse_req_ctx(request);
   const auto place = places_.find(node);
   if (place == places_.end()) return void(fuse_reply_err(request, ESTALE));
-  // The kernel lets everybody into the gate of root's own daemon.
+  // With allow_other, the kernel lets everybody in.
   if (!is_shared_ && caller.uid != ::geteuid()) return void(fuse_reply_err(request, EACCES));
   parties_[caller.uid].waiting.push_back(
       {request, caller, place->second,

@@ -6,6 +6,7 @@
 #include "base/durable.h"
 #include "base/log.h"
 #include "client/daemon/job_notes.h"
+#include "client/fuse/admission.h"
 #include "client/fuse/idle_readers.h"
 #include "client/fuse/mount_point.h"
 #include "client/fuse/operations.h"
@@ -44,12 +45,12 @@ fuse_lowlevel_ops all_operations() {
   return operations;
 }
 
-fuse_session* new_session(MountState& state, const std::string& source, bool is_shared,
-                          bool is_read_only) {
+fuse_session* new_session(MountState& state, const std::string& source,
+                          const std::vector<const char*>& flags) {
   const std::string_view type = kMountType;
-  std::string options =
-      concat("-onoatime,", is_shared ? "allow_other," : "", is_read_only ? "ro," : "",
-             "subtype=", type.substr(type.find('.') + 1), ",fsname=");
+  std::string options = "-onoatime,";
+  for (const char* flag : flags) options += concat(flag, ",");
+  options += concat("subtype=", type.substr(type.find('.') + 1), ",fsname=");
   for (const char c : source)
     options += c == ',' || c == '\\' ? std::string{'\\', c} : std::string{c};
   char program[] = "ahead-client";
@@ -141,11 +142,12 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   std::unique_ptr<Mount> mount(new Mount(client, config));
   mount->replay_.emplace(client, config.folder);
   mount->state_.handles.spool().begin(config.folder, client.user().uid);
-  fuse_session* session = mount->state_.session =
-      new_session(mount->state_, source, host, config.read_only);
+  const Admission admission = host ? Admission::every_user : admission_of_own_mount(path);
+  const std::vector<const char*> flags = mount_flags(admission, config.read_only);
+  if (admission == Admission::own_user) mount->state_.only_user = ::geteuid();
+  fuse_session* session = mount->state_.session = new_session(mount->state_, source, flags);
   if (!session) return Error{EIO, "cannot mount on " + path};
-  AHEAD_TRY(assign(mount->is_bare_folder_closed_,
-                   mount_session(session, path, source, host, config.read_only)));
+  AHEAD_TRY(assign(mount->is_bare_folder_closed_, mount_session(session, path, source, flags)));
   AHEAD_TRY(mount->state_.self_access.begin(path));
   mount->state_.sync_barriers.begin(fuse_session_fd(session), path,
                                     config.syncfs_may_miss_writes || config.read_only);

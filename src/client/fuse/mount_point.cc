@@ -22,8 +22,8 @@ namespace {
 
 // Puts a new mount beneath the one at `path`, and returns its /dev/fuse. That takes root, and
 // Linux 6.5. Otherwise it returns none, and has changed nothing.
-Fd mount_beneath(const std::string& path, const std::string& source, bool is_shared,
-                 bool is_read_only) {
+Fd mount_beneath(const std::string& path, const std::string& source,
+                 const std::vector<const char*>& flags) {
   // From <linux/mount.h>, which the oldest C library that we build with does not know.
   constexpr long kMoveMount = 429, kFsOpen = 430, kFsConfig = 431, kFsMount = 432;
   constexpr int kCloseOnExec = 1, kSetFlag = 0, kSetString = 1, kCreate = 6;
@@ -46,8 +46,10 @@ Fd mount_beneath(const std::string& path, const std::string& source, bool is_sha
   for (const auto& [key, value] : options) {
     if (!configure(kSetString, key, value.c_str())) return {};
   }
-  if (is_read_only && !configure(kSetFlag, "ro")) return {};
-  if ((is_shared && !configure(kSetFlag, "allow_other")) || !configure(kCreate)) return {};
+  for (const char* flag : flags) {
+    if (!configure(kSetFlag, flag)) return {};
+  }
+  if (!configure(kCreate)) return {};
   const Fd made(static_cast<int>(
       syscall(kFsMount, context.get(), kCloseOnExec, kNoSuid | kNoDev | kNoAtime)));
   if (!made || syscall(kMoveMount, made.get(), "", AT_FDCWD, path.c_str(),
@@ -167,10 +169,10 @@ Status prepare_mount_point(const std::string& path) {
 }
 
 Result<bool> mount_session(fuse_session* session, const std::string& path,
-                           const std::string& source, bool is_shared, bool is_read_only) {
+                           const std::string& source, const std::vector<const char*>& flags) {
   if (!is_dead_mount(path)) return mount_on_bare_folder(session, path);
   log_info("clearing the dead mount at ", path);
-  Fd device = mount_beneath(path, source, is_shared, is_read_only);
+  Fd device = mount_beneath(path, source, flags);
   if (!device) return mount_beside(session, path);
   if (umount2(path.c_str(), MNT_DETACH) != 0) return system_error("cannot unmount " + path);
   if (fuse_session_mount(session, concat("/dev/fd/", device.get()).c_str()) != 0)

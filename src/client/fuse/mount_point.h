@@ -6,6 +6,7 @@
 #include <fuse_lowlevel.h>
 
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -22,7 +23,7 @@ Status prepare_mount_point(const std::string& path);
 // in one step. The other arguments are those of the session's options. True if the bare folder is
 // known to refuse writes.
 Result<bool> mount_session(fuse_session* session, const std::string& path,
-                           const std::string& source, bool is_shared, bool is_read_only);
+                           const std::string& source, const std::vector<const char*>& flags);
 // Whether a daemon that is not root's could replace a dead mount there.
 bool can_replace_dead_mount(const std::string& path);
 // `device` is the mount's. Somebody else may have unmounted it already.

@@ -323,9 +323,9 @@ Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name
                                     .mode = mode,
                                     .data = target}};
   changes.front() = under_umask(changes.front(), request.umask);
-  // As after `newgrp`. Only a shared host's mount admits a process of another group.
+  // As after `newgrp`. On a workstation the daemon's own group stands for the credentials'.
   const Identity& user = request.mount.share.user();
-  if (request.mount.host && request.group != user.gid) {
+  if (request.group != user.gid && (request.mount.host || request.group != ::getegid())) {
     const Result<Inode> parent = presume_access(request, ino_of(folder), X_OK);
     AHEAD_TRY(parent);
     if (user.in_group(request.group) && !(parent->mode & S_ISGID))

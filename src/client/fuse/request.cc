@@ -64,6 +64,9 @@ std::vector<MountState*> MountState::all_users() {
 
 Result<MountState*> user_of(fuse_req_t request, uint64_t handle) {
   auto* const own = static_cast<MountState*>(fuse_req_userdata(request));
+  // A descriptor may be handed to anybody.
+  if (own->only_user && handle == 0 && fuse_req_ctx(request)->uid != own->only_user)
+    return Error{EACCES};
   return own->host ? own->host->find(*fuse_req_ctx(request), handle) : own;
 }
 

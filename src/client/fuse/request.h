@@ -78,6 +78,7 @@ struct MountState {
   std::atomic_flag negotiated;
   static inline std::atomic<bool> can_map_direct_files = false;  // from Linux 6.6 on
   static inline std::atomic<bool> is_exported = false;           // see gateway/export.h
+  std::optional<uid_t> only_user;  // where the kernel leaves it to us to refuse the others
   SharedHost* host = nullptr;
   uint32_t number = 0;  // its place among the host's users
   Echoes echoes{*this};

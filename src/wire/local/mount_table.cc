@@ -39,7 +39,8 @@ Result<std::vector<MountEntry>> list_mounts_and_parts() { return list_mounts_of_
 Result<std::vector<MountEntry>> list_mounts_of_type(std::string_view type) {
   const Result<std::string> table = read_file("/proc/self/mountinfo");
   AHEAD_TRY(table);
-  const std::string ours = ",user_id=" + std::to_string(::getuid()) + ",";
+  const std::string our_user = "user_id=" + std::to_string(::getuid());
+  const std::string our_group = "group_id=" + std::to_string(::getegid());
   std::vector<MountEntry> mounts;
   std::vector<std::string_view> ids;
   std::multimap<std::string_view, std::string_view> points_by_parent;
@@ -53,12 +54,16 @@ Result<std::vector<MountEntry>> list_mounts_of_type(std::string_view type) {
     unsigned major = 0, minor = 0;
     if (sscanf(fields[2].data(), "%u:%u", &major, &minor) != 2) continue;
     const std::string_view source = take_until(after, " ");
+    const auto has = [options = "," + std::string(after) + ","](const std::string& option) {
+      return options.find("," + option + ",") != std::string::npos;
+    };
+    const bool is_shared = has("allow_other") && !has(kOwnUserMountFlag);
     mounts.push_back({unescaped(fields[4]), unescaped(source), makedev(major, minor),
-                      after.find(ours) != after.npos || after.find(",allow_other") != after.npos,
-                      unescaped(fields[3]), fields[5].starts_with("ro"),
+                      has(our_user) || is_shared, unescaped(fields[3]), fields[5].starts_with("ro"),
                       fields[5].find(",nosymfollow") == std::string_view::npos});
     mounts.back().are_all_read_only = after.starts_with("ro,");
-    mounts.back().is_shared = after.find(",allow_other") != std::string_view::npos;
+    mounts.back().is_shared = is_shared;
+    mounts.back().refuses_our_group = has(our_user) && !has(our_group) && !has("allow_other");
     ids.push_back(fields[0]);
   }
   for (size_t i = 0; i < mounts.size(); i++) {

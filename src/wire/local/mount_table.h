@@ -11,6 +11,10 @@
 
 namespace ahead::inline wire {
 
+// Tells a user's own mount that has allow_other from a shared host's. FUSE shows no option of a
+// daemon's making, and this one does nothing there.
+inline constexpr char kOwnUserMountFlag[] = "dirsync";
+
 struct MountEntry {
   std::string point;
   std::string client_folder;
@@ -23,6 +27,7 @@ struct MountEntry {
   std::string inner_mount;         // where something else is mounted inside it, if anywhere
   bool are_all_read_only = false;  // every mount of this client is
   bool is_shared = false;          // it is a shared host's
+  bool refuses_our_group = false;  // though it is our user's, as after `newgrp`
 };
 
 // Every AheadFS mount that this process sees, oldest first.

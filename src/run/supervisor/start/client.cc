@@ -55,6 +55,11 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
   std::ranges::reverse(*mounts);  // a later one hides an earlier one
   MountEntry here;
   AHEAD_TRY(assign(here, choose_mount(*mounts, cwd)));
+  if (here.refuses_our_group) {
+    return Error{EACCES, here.point +
+                             " admits only the group that its client was started with. Leave the "
+                             "shell of `newgrp`, or see \"Other groups\" in docs/use/mount.md"};
+  }
   const bool starts_on_share = is_within(cwd, here.point);
   std::erase_if(*mounts, [&](const MountEntry& one) { return one.device != here.device; });
   // What must wait goes through a mount of the whole share, where files can be named by number.
