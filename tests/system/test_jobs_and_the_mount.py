@@ -72,9 +72,11 @@ def test_a_jobs_lock_on_a_folder_keeps_out_plain_programs_and_other_jobs_until_i
 
 def test_a_job_that_a_colleague_keeps_from_a_folder_keeps_no_lock_on_it(lab):
     client, colleague = lab.client("client", rtt="20ms"), lab.client("colleague")
-    colleague.start("mkdir folder; flock folder -c 'echo; read _'", stdin=subprocess.PIPE).read_line()
+    holder = colleague.start("mkdir folder; flock folder -c 'echo; read _'", stdin=subprocess.PIPE)
+    holder.read_line()
     job = client.start("exec 9<folder; flock -n 9 || echo busy; read _", stdin=subprocess.PIPE)
     assert job.read_line() == "busy\n"
+    holder.tell(), holder.finish()
     client.plain("flock -n folder true")
 
 

@@ -146,17 +146,6 @@ def test_a_holder_whose_stores_are_unsent_can_execute_another_program(lab):
     assert office.plain(f"printf old >file; {PYTHON} {script_file(lab, EXECUTES)}; cat file").output == "new"
 
 
-@pytest.mark.known_bug("known14", controls=["control"])
-@trigger("two mounts", "a job and a mount")
-def test_a_lock_on_a_folder_has_one_holder(lab, case):
-    """P42. `flock FOLDER COMMAND` succeeds on each machine at once, since the kernel keeps a folder's lock to itself."""
-    office, centre = lab.client("office"), lab.client("centre")
-    centre.plain("touch lock" if case == "control" else "mkdir lock")
-    holder = (office.start if "job" in case else office.start_plain)("flock lock -c 'echo held; read x'", stdin=subprocess.PIPE)
-    holder.read_line()
-    assert centre.plain("flock -n lock echo held too", None).output == ""
-
-
 OWN_LOCKS = """import fcntl, os, struct
 def call(file, command, kind, start, length):
     return struct.unpack("hhqqi", fcntl.fcntl(file, command, struct.pack("hhqqi", kind, 0, start, length, 0)))[:4]

@@ -79,16 +79,6 @@ bool has_inode(const OpenFiles& files, Ino ino) {
   return found != files.end() && found->first.first == ino;
 }
 
-std::vector<pid_t> all_processes() {
-  std::vector<pid_t> processes;
-  if (const auto names = list_folder("/proc")) {
-    for (const std::string& name : *names) {
-      if (isdigit(name[0])) processes.push_back(std::stoi(name));
-    }
-  }
-  return processes;
-}
-
 // A daemon that detaches hands its descriptors to a child and ends, perhaps before its turn in the
 // search. So that goes on until it finds no new process. False if there were always more.
 bool add_open_files_of_all(OpenFiles& files, const std::function<bool(pid_t)>& is_wanted) {
@@ -143,6 +133,16 @@ bool may_be_in_use(dev_t device) {
 }
 
 }  // namespace
+
+std::vector<pid_t> all_processes() {
+  std::vector<pid_t> processes;
+  if (const auto names = list_folder("/proc")) {
+    for (const std::string& name : *names) {
+      if (isdigit(name[0])) processes.push_back(std::stoi(name));
+    }
+  }
+  return processes;
+}
 
 pid_t process_of(pid_t thread) { return pid_t(status_number(thread, "\nTgid:").value_or(thread)); }
 

@@ -28,6 +28,7 @@ namespace ahead::client {
 
 // In clock ticks since the boot.
 std::optional<uint64_t> start_of_living(pid_t process);
+std::vector<pid_t> all_processes();
 pid_t process_of(pid_t thread);
 // A process, its parent, and so on.
 using Lineage = std::vector<pid_t>;

@@ -429,7 +429,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.write = serve<write_bytes>;
   operations.flush = serve<flush, Interruptible::no>;
   operations.fsync = serve<synchronise, Interruptible::if_killed>;
-  operations.release = serve<release>;
+  operations.release = serve<release, Interruptible::no>;
 }
 
 }  // namespace ahead::client::mount

@@ -62,15 +62,21 @@ void renew(std::vector<Snapshot::Entry>& entries, const std::vector<char>& listi
   }
 }
 
+Status close_folder(Request& request, fuse_ino_t, fuse_file_info* file) {
+  Handles& handles = request.mount.handles;
+  if (const auto handle = handles.find(file->fh)) handles.folder_locks().note_close(**handle);
+  handles.close(HandleId{file->fh});
+  return {};
+}
+
 Status open_folder(Request& request, fuse_ino_t node, fuse_file_info* file) {
   if (node == kByInodeNode) return Error{EACCES};
   AHEAD_TRY(presume_access(request, ino_of(node), R_OK));
   const auto handle = request.mount.handles.open(ino_of(node), node, O_RDONLY);
   handle->listed_by_open = request.walk().has_listed(ino_of(node));
-  const HandleId id = handle->id;
-  file->fh = static_cast<uint64_t>(id);
-  if (!request.reply(fuse_reply_open, file)) request.mount.handles.close(id);
-  return {};
+  request.mount.handles.folder_locks().note_open(request, handle, file->flags);
+  file->fh = static_cast<uint64_t>(handle->id);
+  return request.reply(fuse_reply_open, file) ? Status() : close_folder(request, node, file);
 }
 
 auto cookies_by(uint64_t seed) {
@@ -121,11 +127,6 @@ Status read_folder(Request& request, fuse_ino_t node, size_t size, off_t place,
   return {};
 }
 
-Status close_folder(Request& request, fuse_ino_t, fuse_file_info* file) {
-  request.mount.handles.close(HandleId{file->fh});
-  return {};
-}
-
 }  // namespace
 
 Status list_by_cookies(Request& request, fuse_file_info* file, const void* seed) {
@@ -142,7 +143,7 @@ Status list_by_cookies(Request& request, fuse_file_info* file, const void* seed)
 void add_folder_operations(fuse_lowlevel_ops& operations) {
   operations.opendir = serve<open_folder>;
   operations.readdir = serve<read_folder>;
-  operations.releasedir = serve<close_folder>;
+  operations.releasedir = serve<close_folder, Interruptible::no>;
 }
 
 }  // namespace ahead::client::mount

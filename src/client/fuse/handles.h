@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "client/fuse/advisory_locks.h"
+#include "client/fuse/folder_locks.h"
 #include "client/fuse/open_inode.h"
 #include "client/fuse/page_keeper.h"
 #include "wire/protocol/by_inode.h"
@@ -78,6 +79,7 @@ class Handles {
   Handles(Share& share, uint64_t ids_from) : share_(share), last_id_(ids_from) {}
 
   WriteSpool& spool() { return spool_; }
+  FolderLocks& folder_locks() { return folder_locks_; }
   std::shared_ptr<Handle> open(Ino ino, uint64_t node, int access_mode);
   void close(HandleId id);
   // EBADF if it has been closed, which an interrupted request may find.
@@ -148,6 +150,7 @@ class Handles {
   std::unordered_map<Ino, uint64_t> least_sizes_;
   std::unordered_map<Ino, int> lost_stores_;
   std::unordered_multiset<Ino> written_;  // once for each handle that writes
+  FolderLocks folder_locks_;              // last, since its threads use the rest
 };
 
 }  // namespace ahead::client::mount

@@ -31,7 +31,11 @@ void serve(fuse_req_t raw, Arguments... arguments) {
   if (!user) return void(fuse_reply_err(raw, user.error().code));
   Request request(raw, **user, interruptible);
   request.node = first_node(arguments...);
-  const Status status = operation(request, arguments...);
+  Status status;
+  // The others only finish what their callers have done already.
+  if (interruptible == Interruptible::yes)
+    status = request.mount.handles.folder_locks().confirm_for(request);
+  if (status) status = operation(request, arguments...);
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
 }
 
