@@ -17,13 +17,16 @@ ChangeTurns::Place& ChangeTurns::place_of(StreamId stream, Time now) {
   return places_.try_emplace(stream, Place{++last_number_}).first->second;
 }
 
-void ChangeTurns::line_up(const Batch& batch, std::span<const Ino> files, Time now) {
+bool ChangeTurns::line_up(uint32_t uid, const Batch& batch, std::span<const Ino> files, Time now) {
   Place& place = place_of(batch.stream, now);
-  if (!place.files.empty()) return;
+  if (!place.files.empty()) return true;
+  if (!room_.may_take(uid, files.size())) return false;
   place.until = batch.expires->date.time;
   for (const Ino file : files) {
     if (lines_[file].emplace(place.number, place.until).second) place.files.push_back(file);
   }
+  room_.take(place.uid = uid, place.files.size());
+  return true;
 }
 
 bool ChangeTurns::admit(StreamId stream, std::span<const Ino> files, Time now) {
@@ -46,6 +49,7 @@ bool ChangeTurns::admit(StreamId stream, std::span<const Ino> files, Time now) {
 void ChangeTurns::leave(StreamId stream) {
   const auto left = places_.extract(stream);
   if (!left) return;
+  room_.give_back(left.mapped().uid, left.mapped().files.size());
   for (const Ino file : left.mapped().files) {
     lines_.at(file).erase(left.mapped().number);
     if (lines_.at(file).empty()) lines_.erase(file);

@@ -13,6 +13,7 @@
 #include <map>
 #include <span>
 
+#include "server/sequencer/shared_room.h"
 #include "wire/protocol/batch.h"
 
 namespace ahead::server {
@@ -20,10 +21,13 @@ namespace ahead::server {
 // Its times are those of a Date.
 class ChangeTurns {
  public:
+  static constexpr size_t kMostFiles = 1 << 20;  // in all the places
+
   // Whether a batch that has been overtaken is to wait for its turn, and not to fail.
   static bool may_wait(const Batch& batch, const Date& now);
-  // For such a batch. It does not lengthen a turn that the stream has already.
-  void line_up(const Batch& batch, std::span<const Ino> files, Time now);
+  // For such a batch. It does not lengthen a turn that the stream has already. False if its user
+  // has no more room, so that it must fail after all.
+  bool line_up(uint32_t uid, const Batch& batch, std::span<const Ino> files, Time now);
   // False if the batch must be deferred.
   bool admit(StreamId stream, std::span<const Ino> files, Time now);
   void leave(StreamId stream);
@@ -34,11 +38,13 @@ class ChangeTurns {
     uint64_t number = 0;
     Time until = 0;
     std::vector<Ino> files;  // that it keeps from later places
+    uint32_t uid = 0;
   };
 
   Place& place_of(StreamId stream, Time now);
 
   uint64_t last_number_ = 0;
+  SharedRoom room_{kMostFiles};
   std::map<StreamId, Place> places_;
   absl::flat_hash_map<Ino, std::map<uint64_t, Time>> lines_;  // each place's number and end
 };

@@ -112,7 +112,7 @@ bool Sequencer::must_await_turn(Trial& trial) {
   if (!now || trial.caller.version < kLongWritesVersion) return false;
   const std::vector<Ino>& files = trial.date_check.changed_files();
   if (trial.judgement.verdict.was_overtaken() && ChangeTurns::may_wait(trial.batch, *now))
-    return change_turns_.line_up(trial.batch, files, now->time), true;
+    return change_turns_.line_up(trial.caller.user.uid, trial.batch, files, now->time);
   // Whoever has the turn is waiting for the rest of a long write.
   return trial.may_pass() && !trial.date_check.continues_write() &&
          !change_turns_.admit(trial.batch.stream, files, now->time);
@@ -213,8 +213,8 @@ void Sequencer::give_verdict(Trial& trial) {
   }
   // Guesses about other volumes are not this sequencer's to hold.
   if (batch.hold > 0 && backdating_.now() && transaction.foreign_guesses() == 0) {
-    judgement.verdict.held =
-        reservations_.hold(batch.stream, transaction.facts_relied_on(), batch.hold);
+    judgement.verdict.held = reservations_.hold(trial.caller.user.uid, batch.stream,
+                                                transaction.facts_relied_on(), batch.hold);
   }
   backdating_.note_hold(batch, judgement.verdict.held);
   add_alone(counters_.batches_passed, 1);

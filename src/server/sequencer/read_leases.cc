@@ -196,14 +196,15 @@ bool ReadLeases::add_way_to(Holder& holder, Ino ino) {
     way.emplace_back(at, at == Ino::root ? Ino::none : row->inode.parent);
   }
   if (holder.leases.size() + way.size() > kMaxLeasedFolders ||
-      records_ + way.size() > kMaxLeasedFoldersInAll)
+      !records_.may_take(holder.caller->user.uid, way.size()))
     return way.empty();
   for (const auto& [folder, parent] : way) holder.leases[folder].parent = parent;
   for (const auto& [folder, parent] : way) {
     if (parent != Ino::none && holder.leases.at(parent).below++ == 0)
       folders_[parent].passers.insert(&holder);
   }
-  counters_.leased_folders = records_ += way.size();
+  records_.take(holder.caller->user.uid, way.size());
+  counters_.leased_folders = records_.taken();
   return true;
 }
 
@@ -276,11 +277,11 @@ void ReadLeases::prune(Holder& holder, Ino ino) {
     const Lease lease = holder.leases.at(ino);
     if (lease.cover != Cover::nothing || lease.below > 0) break;
     holder.leases.erase(std::exchange(ino, lease.parent));
-    records_--;
+    records_.give_back(holder.caller->user.uid, 1);
     if (ino != Ino::none && --holder.leases.at(ino).below == 0)
       folders_.at(ino).passers.erase(&holder);
   }
-  counters_.leased_folders = records_;
+  counters_.leased_folders = records_.taken();
 }
 
 ReadLeases::Way ReadLeases::clear_way(const Caller& writer, const LeasedChanges& changes) {

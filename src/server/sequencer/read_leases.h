@@ -28,6 +28,7 @@
 #include "base/clock.h"
 #include "server/sequencer/counters.h"
 #include "server/sequencer/reservations.h"
+#include "server/sequencer/shared_room.h"
 
 namespace ahead::server {
 
@@ -181,10 +182,10 @@ class ReadLeases {
   Moment latest_term_;      // of any holder
   Moment forgotten_use_;    // the latest in any Folder that has been erased
   Moment next_expiry_;
-  Position marked_at_ = 0;   // the entry that says that leases are in use
-  uint64_t given_back_ = 0;  // a running count
-  size_t records_ = 0;       // of all holders
-  size_t used_files_ = 0;    // of all folders
+  Position marked_at_ = 0;                      // the entry that says that leases are in use
+  uint64_t given_back_ = 0;                     // a running count
+  SharedRoom records_{kMaxLeasedFoldersInAll};  // of all holders
+  size_t used_files_ = 0;                       // of all folders
 
   absl::node_hash_map<const Caller*, Holder> holders_;
   absl::node_hash_map<Ino, Folder> folders_;

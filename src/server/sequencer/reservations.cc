@@ -5,7 +5,6 @@ namespace {
 
 constexpr std::chrono::nanoseconds kWritersTurn(Reservations::kLongestHold);
 constexpr std::chrono::seconds kSweepEvery(1);
-constexpr size_t kMostHeldFacts = 1 << 20;
 
 }  // namespace
 
@@ -17,10 +16,13 @@ void Reservations::set_clock(Moment now) {
   now_ = now;
   while (!alarms_.empty() && next_due() <= now) alarms_.extract(alarms_.begin()).mapped()();
   if (now < next_sweep_) return;
-  held_ -= absl::erase_if(
-      table_, [&](const auto& item) { return item.second.count == 0 && item.second.until < now; });
+  absl::erase_if(table_, [&](const auto& item) {
+    const bool is_over = item.second.count == 0 && item.second.until < now;
+    if (is_over) held_.give_back(item.second.payer, 1);
+    return is_over;
+  });
   absl::erase_if(turns_, [&](const auto& item) { return item.second < now; });
-  next_sweep_ = held_ + turns_.size() > 0 ? now + kSweepEvery : Moment::max();
+  next_sweep_ = held_.taken() + turns_.size() > 0 ? now + kSweepEvery : Moment::max();
 }
 
 void Reservations::reserve(Kind kind, FactKey fact) {
@@ -43,24 +45,27 @@ void Reservations::release(Kind kind, FactKey fact) {
   for (Waiter* const waiter : waiters) await_next(*waiter);
 }
 
-Time Reservations::hold(StreamId holder, std::span<const FactKey> facts, Time wanted) {
+Time Reservations::hold(uint32_t uid, StreamId holder, std::span<const FactKey> facts,
+                        Time wanted) {
   const Time length = std::clamp<Time>(wanted, 0, kLongestHold);
   const auto is_a_writers_turn = [&](FactKey fact) {
     const auto turn = turns_.find(fact);
     return turn != turns_.end() && turn->second > now_;
   };
-  if (length == 0 || held_ + turns_.size() > kMostHeldFacts ||
+  if (length == 0 || !held_.may_take(uid, facts.size()) ||
       std::ranges::any_of(facts, is_a_writers_turn))
     return 0;
 
   const Moment until = now_ + std::chrono::nanoseconds(length);
+  size_t added = 0;
   for (const FactKey fact : facts) {
     const auto [found, is_new] = table_.try_emplace(key_of(Kind::hold, fact));
-    held_ += is_new;
     Entry& entry = found->second;
+    if (is_new) entry.payer = uid, added++;
     if (std::exchange(entry.holder, holder) != holder) entry.others_until = entry.until;
     entry.until = std::max(entry.until, until);
   }
+  held_.take(uid, added);
   last_hold_ends_ = std::max(last_hold_ends_, until);
   next_sweep_ = std::min(next_sweep_, now_ + kSweepEvery);
   return length;

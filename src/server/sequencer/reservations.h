@@ -17,6 +17,7 @@
 #include <absl/hash/hash.h>
 
 #include "server/sequencer/sessions.h"
+#include "server/sequencer/shared_room.h"
 
 namespace ahead::server {
 
@@ -77,7 +78,7 @@ class Reservations {
   // and find the job's down, all while the verdict is on its way. The job makes sure by its own
   // clock that it was in time, and otherwise has its guesses checked again. A hold needs no
   // release, so a client that is cut off delays a writer once, by at most kLongestHold.
-  Time hold(StreamId holder, std::span<const FactKey> facts, Time wanted);
+  Time hold(uint32_t uid, StreamId holder, std::span<const FactKey> facts, Time wanted);
   // For a writer that needs no turn for its next batch, since the holders will be warned of that.
   void end_turn(std::span<const FactKey> changes);
 
@@ -101,6 +102,7 @@ class Reservations {
     size_t count = 0;            // of those that last until they are released
     Moment until, others_until;  // the second is for all streams but `holder`
     StreamId holder{};
+    uint32_t payer = 0;  // of a hold
   };
   struct Waiter {
     std::vector<Key> awaited;  // it is in the Line of the last one
@@ -126,7 +128,8 @@ class Reservations {
   Moment next_sweep_ = Moment::max();
   absl::flat_hash_map<Key, Entry> table_;
   size_t reserved_[static_cast<size_t>(Kind::content) + 1] = {};
-  size_t held_ = 0;  // entries of holds, including those that are over and not yet swept
+  static constexpr size_t kMostHeldFacts = 1 << 21;
+  SharedRoom held_{kMostHeldFacts};  // including those that are over and not yet swept
   std::multimap<Moment, std::function<void()>> alarms_;
 
   std::map<WaiterId, Waiter> queue_;

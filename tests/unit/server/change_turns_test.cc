@@ -5,6 +5,7 @@
 namespace ahead::server {
 namespace {
 
+constexpr uint32_t kAnn = 1001, kEve = 1003;
 constexpr StreamId kFar{1}, kFarther{2}, kNear{3}, kNearer{4};
 constexpr Ino kFile[] = {Ino{7}}, kOther[] = {Ino{8}};
 
@@ -14,11 +15,11 @@ Batch overtaken(StreamId stream, Time expiry) {
 
 TEST(ChangeTurns, AWriterWaitsOnlyForThoseWhoLinedUpBeforeIt) {
   ChangeTurns turns;
-  turns.line_up(overtaken(kFar, 100), kFile, 1);
+  turns.line_up(kAnn, overtaken(kFar, 100), kFile, 1);
   EXPECT_TRUE(turns.admit(kNear, kOther, 2));
   EXPECT_FALSE(turns.admit(kNear, kFile, 2));
   EXPECT_FALSE(turns.admit(kNearer, kFile, 2));
-  turns.line_up(overtaken(kFarther, 100), kFile, 3);
+  turns.line_up(kAnn, overtaken(kFarther, 100), kFile, 3);
   EXPECT_FALSE(turns.admit(kFarther, kFile, 4));
   EXPECT_TRUE(turns.admit(kFar, kFile, 4));
   turns.leave(kFar);
@@ -28,12 +29,24 @@ TEST(ChangeTurns, AWriterWaitsOnlyForThoseWhoLinedUpBeforeIt) {
 
 TEST(ChangeTurns, ATurnEndsWithItsFirstExpiryHoweverOftenItIsAskedFor) {
   ChangeTurns turns;
-  turns.line_up(overtaken(kFar, 100), kFile, 1);
-  turns.line_up(overtaken(kFar, 200), kFile, 99);
+  turns.line_up(kAnn, overtaken(kFar, 100), kFile, 1);
+  turns.line_up(kAnn, overtaken(kFar, 200), kFile, 99);
   EXPECT_FALSE(turns.admit(kNear, kFile, 100));
-  turns.line_up(overtaken(kFar, 300), kFile, 101);
+  turns.line_up(kAnn, overtaken(kFar, 300), kFile, 101);
   EXPECT_TRUE(turns.admit(kNear, kFile, 102));
   EXPECT_FALSE(ChangeTurns::may_wait(overtaken(kFar, INT64_MAX), {}));
+}
+
+TEST(ChangeTurns, AUserWhoLinesUpWithoutEndIsRefusedAloneUntilHerTurnsAreOver) {
+  ChangeTurns turns;
+  std::vector<Ino> many;
+  while (many.size() < ChangeTurns::kMostFiles / 64) many.push_back(Ino{100 + many.size()});
+  for (uint64_t stream = 10; stream < 10 + 32; stream++)
+    EXPECT_TRUE(turns.line_up(kEve, overtaken(StreamId{stream}, 100), many, 1));
+  EXPECT_FALSE(turns.line_up(kEve, overtaken(kFar, 100), kFile, 1));
+  EXPECT_TRUE(turns.line_up(kAnn, overtaken(kFarther, 100), many, 1));
+  turns.sweep(101);
+  EXPECT_TRUE(turns.line_up(kEve, overtaken(kFar, 200), many, 101));
 }
 
 }  // namespace
