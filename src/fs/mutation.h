@@ -101,6 +101,7 @@ struct Mutation {
     if (verb != Verb::set_xattrs || !(has(kAccessList) || has(kDefaultList))) return std::nullopt;
     return has(kAccessList) ? ListKind::access : ListKind::defaults;
   }
+  bool only_carries_time() const { return verb == Verb::set_attributes && has(kCarriesTime); }
   bool sets_mtime_to_now() const {
     return changes_bytes() || (verb == Verb::create && S_ISREG(mode) && !has(kCopies)) ||
            (verb == Verb::set_attributes && has(kSetMtime) &&

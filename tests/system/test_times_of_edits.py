@@ -1,4 +1,7 @@
 """Times and listings that decide what `make` builds."""
+import os
+import subprocess
+
 import pytest
 from controls import job_or_waiting
 from cut_link_rig import PROJECT, behind_a_cut_link, python_program
@@ -107,3 +110,38 @@ def test_an_unchanged_folder_is_listed_in_the_same_order_each_time(lab, flags):
     )
     script = "cat $(find rtl -name '*.v') | sed -n 2p; tar cf - rtl | md5sum"
     assert {office.run(script, *flags).output for _ in range(4)} == {office.plain(script).output}
+
+
+PUBLISH = """import ctypes, os, sys, time
+def put(path):
+    os.write(file := os.open(path, os.O_WRONLY | os.O_CREAT), b"new"), os.close(file)
+def pause():
+    print(flush=True), time.sleep(0.3)
+def swap(draft, folder):
+    os.mkdir(draft), put(f"{draft}/file")
+    assert ctypes.CDLL(None).renameat2(-100, draft.encode(), -100, folder.encode(), 2) == 0
+"""
+PUBLICATIONS = {
+    "an unawaited rename": "put('stage/draft'), put('two/file'), pause(), os.rename('stage/draft', 'stage/done')",
+    "an exchange": "swap('stage/1', 'one'), swap('stage/2', 'two'), pause(), swap('stage/3', 'one')",
+    "an awaited rename": "put('stage/draft'), put('two/file'), pause(), os.rename('stage/draft', 'one/file')"}
+
+
+@pytest.mark.known_bug("carry2", controls=("an unawaited rename", "an exchange"))
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("publication", PUBLICATIONS)
+def test_a_time_that_a_colleague_has_seen_stays_when_its_job_publishes_another_file(lab, publication):
+    """P32. The last step is made before the first is confirmed, unless the machine is very slow: hence the further rounds."""
+    office, centre = lab.client("office"), lab.client("centre")
+    program = python_program(lab, PUBLISH + PUBLICATIONS[publication])
+    for _ in range(3):
+        office.plain("rm -rf stage one two; mkdir stage one two; touch one/file two/file"), office.run("ls -lR")
+        job, times = office.start(f"echo ready; read; {program}", stdin=subprocess.PIPE), set()
+        job.read_line(), office.link("--rtt=1500ms"), job.tell()
+        is_over = False
+        while not is_over:
+            is_over = job.process.poll() is not None
+            _, seen = (os.stat(centre.mount / folder / "file") for folder in ("one", "two"))
+            times |= {seen.st_mtime_ns} if seen.st_size else set()
+        job.finish(), office.link("--rtt=0ms")
+        assert len(times) == 1

@@ -57,10 +57,11 @@ void Overlay::leave_home(const Name& name) {
   if (node && node->home == &name) node->home = nullptr;
 }
 
-void Overlay::set_name(Writing& change, Time time, Ino folder, std::string_view text, Ino leads_to,
-                       bool moves_paths) {
+void Overlay::set_name(Writing& change, const Mutation& mutation, Ino folder, std::string_view text,
+                       Ino leads_to, bool moves_paths) {
   const bool is_local = LocalInos::is_local(folder);
   Name* name = find(folder, text);
+  const bool is_new = !name && mutation.verb == Verb::create;
   if (!name) {
     name = &job().heap.make<Name>(text.size());
     name->folder = folder;
@@ -72,7 +73,8 @@ void Overlay::set_name(Writing& change, Time time, Ino folder, std::string_view 
   }
   leave_home(*name);
   name->leads_to = leads_to;
-  name->time = time;
+  name->is_new = is_new;
+  name->time = mutation.time;
   note_writer(name->stamp, change);
   if (!is_local) return;
   name->is_public = static_cast<const LocalChange&>(change).risk != Risk::none;
@@ -113,10 +115,9 @@ void Overlay::edit_nodes(Writing& change, const Mutation& mutation, const Plan& 
       change.description->appended.version = node->now.content_version;
   }
   if (plan.sets_name)
-    set_name(change, mutation.time, mutation.folder, mutation.name, plan.name_leads_to,
-             moves_paths);
+    set_name(change, mutation, mutation.folder, mutation.name, plan.name_leads_to, moves_paths);
   if (plan.sets_to_name) {
-    set_name(change, mutation.time, mutation.to_folder, mutation.to_name, plan.to_name_leads_to,
+    set_name(change, mutation, mutation.to_folder, mutation.to_name, plan.to_name_leads_to,
              moves_paths);
   }
   // Last, so that a walk which reads the new count also finds the names.

@@ -26,6 +26,7 @@ class Overlay {
     uint8_t length = 0;
     bool moves_paths = false;  // a local name that has led to a folder or link, or does now
     bool is_public = false;    // a local name that outsiders may change too
+    bool is_new = false;       // it was free, and all that the job has done is to create it
     Time time = 0;             // of its last change
     WriterStamp stamp;
 
@@ -173,8 +174,8 @@ class Overlay {
   void reset(Node& node) REQUIRES_JOB_LOCK;
   void restore_confirmed_local_changes() REQUIRES_JOB_LOCK;
   void edit_nodes(Writing& change, const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK;
-  void set_name(Writing& change, Time time, Ino folder, std::string_view text, Ino leads_to,
-                bool moves_paths) REQUIRES_JOB_LOCK;
+  void set_name(Writing& change, const Mutation& mutation, Ino folder, std::string_view text,
+                Ino leads_to, bool moves_paths) REQUIRES_JOB_LOCK;
   void forget(Writing& change, const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK;
   void forget_name(const Writing& change, Ino folder, std::string_view text) REQUIRES_JOB_LOCK;
   void leave_home(const Name& name) REQUIRES_JOB_LOCK;

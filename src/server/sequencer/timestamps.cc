@@ -261,9 +261,13 @@ Mutation BatchStamper::stamp(const Mutation& mutation, const Plan& plan) {
   proposed_ = mutation.time;
   if (!all_.reads_) return stamped;
   publishes_late_ = !mutation.has(Mutation::kCarriesTime) && publishes_late(mutation);
+  if (plan.sets_name || plan.sets_to_name) named_in_time_ = !is_late(mutation, plan);
+  if (mutation.only_carries_time() && named_in_time_ && !is_ahead(mutation.time)) return stamped;
   if (floor_ && mutation.time <= floor_->last_given && floor_->comes_before(mutation))
     stamped.time = floor_->last_given + 1;
-  if (is_ahead(mutation.time) || is_late(stamped, plan)) {
+  // A carrier that keeps its time changes nothing that a reader of its file has seen.
+  const bool is_idle = mutation.only_carries_time() && stamped.time == mutation.time;
+  if (is_ahead(mutation.time) || (!is_idle && is_late(stamped, plan))) {
     const Time earliest = floor_ ? floor_->last_given + 1 : 0;
     stamped.time = std::max(std::min(foretold_.value_or(all_.now_), all_.now_), earliest);
     if (foretold_ && is_late(stamped, plan)) stamped.time = std::max(all_.now_, earliest);
@@ -303,9 +307,7 @@ void BatchStamper::edit(InodeRow& row, const Touch& touch, const Mutation& stamp
   if (is_behind && !rewinds) applied.time = inode.ctime;
   fs::edit(inode, touch, applied);
   inode.version += stamped.time != proposed_ || rewinds != is_behind;
-  if (stamped.verb == Verb::set_attributes && stamped.has(Mutation::kCarriesTime) &&
-      stamped.time != proposed_)
-    inode.mtime = inode.ctime;
+  if (stamped.only_carries_time() && stamped.time != proposed_) inode.mtime = inode.ctime;
 
   if (inode.is_file() && inode.mtime == inode.ctime) {
     row.saved_late_at = stamped.time < all_.now_ - kOrdinaryDelay ? all_.now_ : 0;

@@ -167,6 +167,7 @@ class BatchStamper {
   bool looked_ahead_ = false;
   Time proposed_ = 0;  // by the client, for the last mutation
   bool publishes_late_ = false;
+  bool named_in_time_ = false;  // the batch's last change of a name, so no time is carried after it
 };
 
 }  // namespace ahead::server

@@ -129,6 +129,16 @@ long guess_no_restamp() {
   return result;
 }
 
+PublishedNames names_published_by(const Mutation& mutation, const Plan& plan) {
+  const auto retires_to = [&](Ino folder, std::string_view text) REQUIRES_JOB_LOCK {
+    if (mutation.verb != Verb::rename || !mutation.has(Mutation::kExchange)) return false;
+    const Overlay::Name* name = job().overlay.find(folder, text);
+    return name && name->is_new;
+  };
+  return {.name = plan.sets_name && !retires_to(mutation.folder, mutation.name),
+          .to_name = plan.sets_to_name && !retires_to(mutation.to_folder, mutation.to_name)};
+}
+
 void carry_published_times(Change& naming, Ino folder, std::string_view name) {
   const Overlay::Name* made = job().overlay.find(folder, name);
   const Overlay::Node* node = made ? job().overlay.find(made->leads_to) : nullptr;

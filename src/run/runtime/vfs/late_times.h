@@ -10,6 +10,13 @@ namespace ahead::run {
 // a restamped change, so the process guesses that the last one in its past keeps its own.
 long guess_no_restamp() REQUIRES_JOB_LOCK;
 
+// Which of its names a change that is yet to be recorded sets, and a colleague may have built from.
+// Nobody has built from a draft's own name, to which an exchange retires the last version.
+struct PublishedNames {
+  bool name, to_name;
+};
+PublishedNames names_published_by(const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK;
+
 // Follows a rename, a link or a new symlink, which has set this
 // name. If that turns out late, the files that it publishes must be newer than what colleagues
 // have built meanwhile, though an earlier batch has saved their writes. So each gets a

@@ -233,12 +233,13 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     Plan planned;
     AHEAD_PASS(make_plan(mutation, insist, planned));
     if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;
+    const PublishedNames published = names_published_by(mutation, planned);
     Change* change;
     AHEAD_PASS(record(mutation, planned, change));
     if (owner) owner->last_use = change->at;
     if (group && job().settings.user.may_choose_group(*group)) give_to_group(mutation, *group);
-    if (planned.sets_name) carry_published_times(*change, mutation.folder, mutation.name);
-    if (planned.sets_to_name) carry_published_times(*change, mutation.to_folder, mutation.to_name);
+    if (published.name) carry_published_times(*change, mutation.folder, mutation.name);
+    if (published.to_name) carry_published_times(*change, mutation.to_folder, mutation.to_name);
     actor().depend_through(job().journal.tail());
     return 0;
   });

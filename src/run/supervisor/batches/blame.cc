@@ -61,9 +61,8 @@ void blame_refusal(const JournalStep& step, std::span<const JournalStep> earlier
   if (!step.change) abandon_job("the server refuses this job's work: " + reason);
   const Mutation& mutation = step.change->mutation;
   const std::string file = namer.path(step);
-  const bool only_carries =
-      mutation.verb == Verb::set_attributes && mutation.has(Mutation::kCarriesTime);
-  if (!step.change->is_guess && !only_carries && (mutation.verb != Verb::lock || error == E2BIG))
+  if (!step.change->is_guess && !mutation.only_carries_time() &&
+      (mutation.verb != Verb::lock || error == E2BIG))
     abandon_job("cannot save " + file + ": " + reason);
   if (!step.change->is_guess) {  // a lock that is gone needs no releasing, nor a file a time
     step.change->undone = true;
