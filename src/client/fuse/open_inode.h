@@ -88,6 +88,10 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   ~OpenInode();
 
   Ino ino() const { return ino_; }
+  bool has_stream(StreamId id) {
+    const Lock lock(mutex_);
+    return stream_ && stream_->id == id;
+  }
 
   // The cached inode, with the unsaved writes.
   Result<Inode> attributes();
@@ -155,6 +159,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void note_told_of_loss(HandleId handle);
   // The name that it was last opened by, or given on this mount. It may have lost that since.
   void note_place(Place place);
+  Place place() { return Lock(mutex_), place_; }
   // False only if it is known not to be that inode, nor to have a name anywhere below it.
   bool may_be_within(Ino moved);
   // Whoever made the handle's writes in so many batches is leaving without them, in an outage. A
