@@ -322,9 +322,9 @@ def test_each_signal_of_a_blocked_burst_reaches_busy_threads_once(lab, way):
     assert lab.client("client", "6ms").run(f"exec {lab.scratch}/program {way}", "--chaos", "25", timeout=200).output == "300\n"
 
 
-@pytest.mark.known_bug("burst1", race=True)
-def test_so_does_each_that_is_pending_when_they_call_execve(lab):
-    test_each_signal_of_a_blocked_burst_reaches_busy_threads_once(lab, "64 child unblocked after-execve")
+@pytest.mark.parametrize("signal, when", [(63, "after-execve"), (64, "after-execve"), (64, "after-failed-execve")])
+def test_so_does_each_that_is_pending_when_they_call_execve(lab, signal, when):
+    test_each_signal_of_a_blocked_burst_reaches_busy_threads_once(lab, f"{signal} child unblocked {when}")
 
 
 def test_threads_that_go_back_again_and_again_get_each_signal_once(lab):

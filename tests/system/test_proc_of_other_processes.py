@@ -78,7 +78,6 @@ def test_proc_shows_a_process_of_the_job_as_linux_does(lab, what, flags):
     assert expected and client.run(prefix + SCRIPTS[what], *flags, timeout=60).output == expected
 
 
-@pytest.mark.known_bug("comm1", race=True)
 def test_a_process_never_seems_to_have_the_name_of_the_runtime_or_of_a_checkpoint(lab):
     (lab.scratch / "again").write_text(': >file; [ $1 = 150 ] || exec sh $0 $(($1 + 1))')
     script = python(f"""import os

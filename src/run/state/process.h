@@ -221,8 +221,9 @@ struct Process {
   pid_t session = 0;             // 0 for the one that the job was started in
   pid_t former_group = 0;        // which a rollback of `regrouping` would put it in again
   WriterStamp regrouping;
-  pid_t assigned_group = 0;  // by its parent, in a session that the job has made
-  char name[16] = {};        // of its program, for /proc to show while it is a zombie
+  pid_t assigned_group = 0;          // by its parent, in a session that the job has made
+  char name[16] = {};                // of its program, for /proc to show while it is a zombie
+  std::atomic<pid_t> named_pid = 0;  // `real_pid`, unless the runtime is about to rename that
   RunningProgram runs;
   KeptLimits limits;
   Dispositions dispositions;

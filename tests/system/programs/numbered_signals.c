@@ -1,5 +1,6 @@
 // Sends numbered signals to threads that keep making calls, and prints how many came exactly once.
-// Usage: numbered_signals SIGNAL itself|child|nobody unblocked|awaited [after-execve]
+// Usage: numbered_signals SIGNAL itself|child|nobody unblocked|awaited
+// [after-execve|after-failed-execve]
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
@@ -56,11 +57,13 @@ int main(int count_of_words, char** words) {
   }
   if (count_of_words > 4) {
     close(creat("replaced", 0666));
-    execl(words[0], words[0], words[1], "nobody", words[3], NULL);
+    static char too_long[1 << 18];
+    const char* last =
+        strstr(words[4], "failed") ? memset(too_long, 'x', sizeof too_long - 1) : NULL;
+    execl(words[0], words[0], words[1], "nobody", words[3], last, NULL);
   }
   if (!is_awaited) sigprocmask(SIG_UNBLOCK, &set, 0);
-  const int most_pauses = strcmp(words[2], "nobody") == 0 ? 50 : 1200;
-  for (int pauses = 0; pauses < most_pauses && handled < kSent; pauses++) usleep(100000);
+  for (int pauses = 0; pauses < 1200 && handled < kSent; pauses++) usleep(100000);
   done = 1;
   for (int i = 0; i < kThreads; i++) pthread_join(threads[i], 0);
   int once = 0;

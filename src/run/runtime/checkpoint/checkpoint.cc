@@ -208,6 +208,8 @@ void park() {
   } while (process().real_pid != sys(SYS_getpid));
   program().real_pid = process().real_pid;
   sys(SYS_prctl, PR_SET_NAME, name);
+  // A zygote's clone has yet to start its program.
+  if (std::string_view(name) != kParkedName) process().named_pid = program().real_pid;
 }
 
 long take_checkpoint() {

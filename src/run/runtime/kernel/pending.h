@@ -13,6 +13,11 @@ class PendingSignals {
   void save(bool with_shared);
   void restore();
   void forget();
+  void for_each_of_thread(auto visit) const {
+    for (size_t i = 0; i < count_; i++) {
+      if (saved_[i].for_thread) visit(saved_[i].info);
+    }
+  }
 
  private:
   struct Saved {

@@ -38,6 +38,7 @@ void begin_child() {
   end_with_supervisor();
   map_job_memory();
   mine.real_pid = thread().real_tid = mine.process->real_pid;
+  mine.process->named_pid = mine.real_pid;
   {
     const JobLock lock;
     job().processes.name(*mine.process);

@@ -62,7 +62,44 @@ void hold(const siginfo_t& info, bool is_awaited_here) {
   }
 }
 
+// The other threads must be frozen.
+void for_each_blocked_on_its_way(auto visit) {
+  uint64_t blocked = kSharedSignals;
+  for (const Thread& one : program().threads) blocked &= one.shared_signals.blocked;
+  const auto consider = [&](const siginfo_t& info) {
+    if (blocked & bit_of(info.si_signo) && info.si_code != SI_TKILL && !is_runtime_signal(info))
+      visit(info);
+  };
+  for (const Thread& other : program().threads) {
+    if (&other == &thread()) continue;
+    if (other.shared_signals.entering) consider(*other.shared_signals.entering);
+    std::for_each_n(other.put_off.first, other.put_off.count, consider);
+    other.frozen.signals.for_each_of_thread(consider);
+  }
+}
+
 }  // namespace
+
+long SignalsOfOtherThreads::keep() {
+  Program& mine = program();
+  if (!mine.is_threaded()) return 0;
+  block_signals();
+  freeze_other_threads();
+  // A rollback cannot stop the threads of a process that is in execve, to look for their signals.
+  AHEAD_PASS(wait_until_committed("execve with threads"));
+  if (mine.ending_signal) end_by_signal(mine.ending_signal);
+  for_each_blocked_on_its_way([&](const siginfo_t& info) {
+    if (mine.held_signal_count == kMaxHeldSignals) return;
+    room_for_held_signals()[mine.held_signal_count++] = info;
+    copies_++;
+  });
+  return 0;
+}
+
+SignalsOfOtherThreads::~SignalsOfOtherThreads() {
+  program().held_signal_count -= copies_;
+  thaw_other_threads();
+}
 
 // If not, it goes on as one of the runtime's own, which does no harm.
 extern "C" [[gnu::used]] bool is_for_program(int signal, siginfo_t* info, Frame* frame) {

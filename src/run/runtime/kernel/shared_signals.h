@@ -28,4 +28,19 @@ void hold_put_off_signals();
 // In a checkpoint of the real process `before` that has been resumed, and has no threads yet.
 void resume_shared_signals(pid_t before);
 
+// execve ends the other threads, with the signals that they have taken from the kernel and not yet
+// dealt with. From keep() on they are frozen, and the Program holds copies of those that all of
+// them block. One that is to end the process does so now. The caller must not wait meanwhile.
+class SignalsOfOtherThreads {
+ public:
+  SignalsOfOtherThreads() = default;
+  SignalsOfOtherThreads(const SignalsOfOtherThreads&) = delete;
+  ~SignalsOfOtherThreads();
+
+  long keep();
+
+ private:
+  size_t copies_ = 0;
+};
+
 }  // namespace ahead::run

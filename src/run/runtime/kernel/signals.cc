@@ -285,7 +285,9 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
   const bool is_kept = try_to_log_signal(*info, how_met(signal));
   note_ending(signal);
   if (is_kept) {
+    me.shared_signals.entering = info;
     enter_runtime(*frame);
+    me.shared_signals.entering = nullptr;
   } else if (!enter_with_unlogged_signal(*info, *frame)) {
     take_back_interruption(*frame);
     return leave_runtime();

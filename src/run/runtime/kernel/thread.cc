@@ -280,6 +280,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.about_to_take = 0;
   child.shared_signals.blocked = thread().shared_signals.blocked;
   child.shared_signals.sleeps_through = child.put_off.count = 0;
+  child.shared_signals.entering = nullptr;
   child.has_blocked = false;
   child.restarted_call.reset();
   child.left_to_trap.reset();

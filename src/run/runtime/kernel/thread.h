@@ -148,6 +148,7 @@ struct Thread {
     uint64_t blocked_in_sleep;  // by the mask of sigsuspend or its like
     uint64_t sleeps_through;    // while it is asleep: those that do not end its call
     uint64_t was_awaited;       // by a call that a signal has just interrupted
+    const siginfo_t* entering;  // the signal for which it waits for the Program's lock
     bool is_polling;            // perhaps a signalfd
   } shared_signals;
   Thread* spawn;  // lent to each of its vfork children in turn

@@ -133,6 +133,8 @@ class Arguments {
 long start(const Target& target, Launch& launch, const char* const* arguments,
            const char* const* environment) {
   AHEAD_PASS(await_verdict());
+  SignalsOfOtherThreads signals;
+  AHEAD_PASS(signals.keep());
   Program& mine = program();
   const SharedFile old_file = mine.executable;
   Path old_path;
@@ -148,14 +150,18 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
     discard(process().handoff);
     process().handoff = &reserve_handoff(launch);
     process().handoffs_made++;
+    process().named_pid = 0;
     job().processes.let_batch_close(process());
   }
   fill_handoff(*process().handoff, launch);
   release_all_robust_mutexes();
   const long error = sys(SYS_execveat, kRuntimeFd, "", arguments, environment, AT_EMPTY_PATH);
   keep_all_robust_mutexes();
+  process().named_pid = mine.real_pid;
   mine.executable = old_file;
   mine.executable_path.assign(old_path.text());
+  const JobLock lock;
+  discard(process().handoff);  // or it would seem to be in execve still
   return error;
 }
 

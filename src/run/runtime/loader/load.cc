@@ -197,6 +197,7 @@ void load_and_enter(const Launch& launch, const InitialStack& stack) {
   const std::string_view comm = launch.name.text().substr(launch.name.text().rfind('/') + 1);
   process().name[comm.copy(process().name, sizeof process().name - 1)] = '\0';
   sys(SYS_prctl, PR_SET_NAME, process().name);
+  process().named_pid = program().real_pid;
   if (main.image.executable_stack) {
     sys(SYS_mprotect, as_word(top) / kPage * kPage, kPage,
         PROT_READ | PROT_WRITE | PROT_EXEC | PROT_GROWSDOWN);

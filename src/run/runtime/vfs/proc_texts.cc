@@ -20,6 +20,12 @@ class Text {
 
   std::string_view view() const { return {bytes_, size_}; }
   void add(const auto&... parts) { (append(parts), ...); }
+  void replace(std::string_view part, std::string_view with) {
+    const size_t at = part.data() - bytes_;
+    const size_t rest = std::min(size_ - at - part.size(), sizeof bytes_ - at - with.size());
+    memmove(bytes_ + at + with.size(), part.end(), rest);
+    size_ = at + with.copy(bytes_ + at, with.size()) + rest;
+  }
   long read(const char* path) {
     const OwnedFd file(open_own(path, O_RDONLY));
     AHEAD_PASS(file.get());
@@ -167,22 +173,35 @@ long list_children(const ProcName& name, Text& text) {
   return 0;
 }
 
-// Just after a rollback or an execve, a process has yet to give itself its program's name. It may
-// have been stopped there.
-long read_once_named(const char* path, Text& text) {
+// How often the process has begun an execve. Empty while its name is not its program's.
+std::optional<uint32_t> execs_if_named(pid_t pid, pid_t real_pid) {
+  const JobLock lock;
+  const Process* one = job().processes.find(pid);
+  if (!one || !real_pid || one->real_pid != real_pid) return 0;
+  return one->is_outside || one->named_pid == real_pid ? std::optional(one->handoffs_made)
+                                                       : std::nullopt;
+}
+
+std::string_view name_in(std::string_view text, Kind kind) {
+  const size_t start = kind == Kind::comm ? 0 : text.find(kind == Kind::stat ? '(' : '\t') + 1;
+  return text.substr(start, (kind == Kind::stat ? text.rfind(')') : text.find('\n')) - start);
+}
+
+// Just after a rollback or an execve, a process has yet to give itself its program's name, and the
+// kernel shows a mixture of two names while it changes. A plain program's launcher is the runtime
+// too. One that has been stopped there is shown with the name of its last program.
+long read_once_named(const char* path, const ProcName& name, const Standing& who, Text& text) {
   constexpr int kMostPauses = 1000;
   constexpr timespec kPause = to_span(kMillisecond);
-  const auto has_name = [&](std::string_view name) {
-    const std::string_view line = text.view().substr(0, text.view().find('\n'));
-    const size_t at = line.find_first_of("(\t");
-    const std::string_view shown = at == line.npos ? line : line.substr(at + 1);
-    return shown.substr(0, shown.find(')')) == name;
-  };
   for (int pauses = 0;; pauses++) {
+    const std::optional<uint32_t> before = execs_if_named(name.pid, who.real_pid);
     const long got = text.read(path);
-    const bool is_runtimes =
-        has_name(kParkedName) || has_name("ahead-runtime") || has_name(Decimal(kRuntimeFd));
-    if (!is_runtimes || pauses == kMostPauses) return got;
+    if (got <= 0 || name.kind == Kind::limits) return got;
+    const std::string_view shown = name_in(text.view(), name.kind);
+    const bool is_launcher = who.is_outside && (shown == "ahead-runtime" ||
+                                                shown == std::string_view(Decimal(kRuntimeFd)));
+    if (before && before == execs_if_named(name.pid, who.real_pid) && !is_launcher) return got;
+    if (pauses == kMostPauses) return text.replace(shown, who.name), got;
     sys(SYS_nanosleep, &kPause, 0);
   }
 }
@@ -235,7 +254,7 @@ long generate(const ProcName& name, Text& text) {
               : name.kind == Kind::comm   ? "/comm"
                                           : "/status");
   Text real;
-  const bool is_read = read_once_named(path.c_str(), real) > 0;
+  const bool is_read = read_once_named(path.c_str(), name, who, real) > 0;
   const auto translate = name.kind == Kind::stat     ? translate_stat
                          : name.kind == Kind::limits ? translate_limits
                                                      : translate_status;
