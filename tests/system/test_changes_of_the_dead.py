@@ -205,3 +205,24 @@ def test_a_killed_job_that_spans_volumes_does_not_overwrite_a_later_save(lab, is
     ann.link("--heal")
     time.sleep(1)
     assert bob.plain("cat work/result").output == "later\n"
+
+
+@pytest.mark.lab(leases=False)
+def test_a_killed_clients_change_of_a_busy_file_lands_on_no_later_save_however_late_it_expires(lab):
+    """At this distance a change is good for over 15 s. The client is killed just after its third sending."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("printf starts >result")
+    program = script_file(lab, """import os
+file = os.open("result", os.O_WRONLY)
+print(flush=True), input(), os.statvfs(file), os.statvfs(file)  # while the client measures its link
+print(flush=True), os.ftruncate(file, 1)""")
+    colleague = centre.start_plain(f"exec {PYTHON} -c '{BUSY}'", stdin=subprocess.PIPE)
+    colleague.read_line()
+    victims = [office.pid, exit_keeper(office)]
+    caller = office.start_plain(f"exec {PYTHON} {program}", stdin=subprocess.PIPE)
+    caller.read_line(), office.link("--rtt=3800ms"), caller.tell()
+    caller.read_line(), time.sleep(8)  # at any other moment, it only shows less
+    for victim in victims:
+        os.kill(victim, signal.SIGKILL)
+    caller.finish(None), colleague.finish(), time.sleep(2)
+    assert centre.plain("cat result").output == "newest"

@@ -9,8 +9,6 @@ namespace {
 
 // All that was sent behind a batch that fails is sent again, which a busy server cannot afford.
 constexpr size_t kBusyWindow = 3;
-// A server that gives a batch no turn at a busy file would starve it. Its expiry must then do.
-constexpr int kMostTimesOvertaken = 2;
 
 // Encodes `message` as a ToServer without copying it into one.
 template <class T>
@@ -103,7 +101,7 @@ void Session::advance(StreamId id) {
   for (auto found = streams_.find(id); found != streams_.end(); found = streams_.find(id)) {
     Stream& stream = found->second;
     if (stream.open.empty()) {
-      stream.times_overtaken = 0;
+      stream.was_overtaken = false;
       if (!stream.ended) return;
       streams_.erase(found);
       return send_ending(endings_.emplace_back(Ending{id}));
@@ -162,9 +160,9 @@ void Session::send_batch(Stream& stream, OpenBatch& open) {
     envelope.doubted_groups = doubts_about_(*batch.assumed_groups);
   if (batch.expires && deadlines_.expiry_for) {
     envelope.expires = deadlines_.expiry_for(batch, bulk ? bulk_bytes() + batch.steps.size() : 0);
-    if (!batch.alive_at && stream.times_overtaken < kMostTimesOvertaken) {
+    if (!batch.alive_at) {
       envelope.alive_at = deadlines_.alive_at();
-      envelope.waits_for_turn = stream.times_overtaken > 0;
+      envelope.waits_for_turn = stream.was_overtaken;
     }
   }
   if (!stream.is_floor_known) envelope.floor = stream.floor;
@@ -206,7 +204,7 @@ void Session::receive(Judgement judgement) {
   // It is sent again with a new date, and has then expired if its sender has gone.
   const bool is_overtaken =
       judgement.verdict.was_overtaken() && !stream.open.front().content->batch.alive_at;
-  stream.times_overtaken += is_overtaken;
+  stream.was_overtaken |= is_overtaken;
   const bool is_late =
       (deadlines_.is_to_be_sent_again && deadlines_.is_to_be_sent_again(judgement.verdict)) ||
       is_overtaken;

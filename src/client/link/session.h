@@ -124,7 +124,7 @@ class Session {
     // As its last verdict gave it. A new sequencer does not know it until a batch has brought it.
     std::optional<TimeFloor> floor;
     bool is_floor_known = false;
-    int times_overtaken = 0;  // since it was last idle
+    bool was_overtaken = false;  // since it was last idle
     bool ended = false;
     bool is_draining = false;  // sent again behind the obsolete ones, a batch would expire again
     bool deduplicates = true;  // until the server has lacked a chunk, as it then will others

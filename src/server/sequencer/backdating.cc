@@ -96,19 +96,21 @@ DateCheck::~DateCheck() {
 }
 
 void DateCheck::note_if_made(Use use, Ino ino, std::string_view name) {
-  changes_.push_back(fact_of(static_cast<uint8_t>(use), ino, name));
+  (use >= Use::arrived ? arrivals_ : changes_)
+      .push_back(fact_of(static_cast<uint8_t>(use), ino, name));
 }
 
 void DateCheck::note_change(const Mutation& mutation, Ino file) {
   note_if_made(Use::change, file);
+  note_if_made(Use::arrived, file);
   if (!for_each_block(mutation, [&](auto block) { note_if_made(Use::block, file, block); }))
     note_if_made(Use::reshaped, file);
   changed_files_.push_back(file);
   continues_write_ |= mutation.has(Mutation::kContinues);
 }
 
-void DateCheck::commit() {
-  if (!all_.uses_) return;
+void DateCheck::commit(Time first_arrival) {
+  for (const ReadTimes::Fact change : arrivals_) all_.uses_->note(change, stream_, first_arrival);
   for (const ReadTimes::Fact change : changes_) all_.uses_->note(change, stream_, all_.now_.time);
 }
 
@@ -186,7 +188,7 @@ bool DateCheck::is_overtaken(const Mutation& mutation, const Plan& plan) const {
 
 // Machines that fill their own parts of one file overwrite nothing, and need not take turns.
 Time DateCheck::last_change_under(const Mutation& mutation, Ino file) const {
-  const Time any = last(Use::change, file);
+  const Time any = last(Use::arrived, file);
   if (!waits_for_turn_) return any;
   Time under = last(Use::reshaped, file);
   const auto raise = [&](auto block) { under = std::max(under, last(Use::block, file, block)); };

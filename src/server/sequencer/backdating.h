@@ -57,6 +57,8 @@ class Backdating {
     tree,      // see note_tree()
     name,      // a mutation has asked about it, or with no name about its folder's being empty
     restored,  // it has got a value that it may have had before; with no name, some name there has
+    // The rest are for Batch::alive_at, and have the time of their batch's first arrival.
+    arrived,   // of a file: any change
     block,     // of a file: a write at an offset has changed it
     reshaped,  // of a file: any other change
   };
@@ -91,7 +93,7 @@ class DateCheck {
 
   // The batch has passed. One that is set aside has changed nothing yet, and must not make late the
   // very batches that it is waiting for.
-  void commit();
+  void commit(Time first_arrival);
 
   const std::vector<Ino>& changed_files() const { return changed_files_; }  // with repeats
   bool continues_write() const { return continues_write_; }
@@ -124,7 +126,7 @@ class DateCheck {
   bool searched_has_restored_names_ = false;
   Time searched_has_its_mode_since_ = 0;
   absl::flat_hash_set<Ino> climbed_;  // one late step is enough for each
-  std::vector<ReadTimes::Fact> changes_;
+  std::vector<ReadTimes::Fact> changes_, arrivals_;
   std::vector<Ino> changed_files_;
   bool continues_write_ = false;
   std::vector<Conflict> late_, overtaken_;

@@ -111,11 +111,11 @@ bool Sequencer::must_await_turn(Trial& trial) {
   // A client of an older release would not know what to do with a deferral.
   if (!now || trial.caller.version < kLongWritesVersion) return false;
   const std::vector<Ino>& files = trial.date_check.changed_files();
-  if (trial.judgement.verdict.was_overtaken() && ChangeTurns::may_wait(trial.batch, *now))
+  if (trial.judgement.verdict.was_overtaken() && trial.batch.waits_for_turn)
     return change_turns_.line_up(trial.caller.user.uid, trial.batch, files, now->time);
   // Whoever has the turn is waiting for the rest of a long write.
   return trial.may_pass() && !trial.date_check.continues_write() &&
-         !change_turns_.admit(trial.batch.stream, files, now->time);
+         !change_turns_.admit(trial.batch, files, now->time);
 }
 
 Sequencer::Next Sequencer::admit(Trial& trial) {
@@ -186,7 +186,8 @@ Result<Sequencer::Next> Sequencer::commit(Trial& trial) {
   if (!state_.try_keep()) return trial.refuse_last_mutation(E2BIG), Next::go_on;
 
   trial.stamper.commit();
-  trial.date_check.commit();
+  if (const std::optional<Date> now = backdating_.now())
+    trial.date_check.commit(change_turns_.first_arrival(trial.batch, now->time));
   trial.judgement.floor = timestamps_.floor_of(caller.user.uid, stream);
   if (is_first) sessions_.add_stream(caller, stream);
   Change change = transaction.describe(trial.judgement);
