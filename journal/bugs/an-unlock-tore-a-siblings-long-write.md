@@ -7,14 +7,19 @@ Found by: a tester of failover, moves and locks
 
 **Cause.** Read, not confirmed. The line waits at the sequencer for the end of the long write. The daemon keeps the unlock until the line is saved, and the rest of the write is behind the unlock. The sequencer then takes the writer for silent.
 
-**Fix.** In part. An unlock or a shared lock waits in the runtime for a sibling's long write, as a change of bytes does. So do `close`, `dup2`, `execve` and `exit`
+**First fix.** An unlock or a shared lock waits in the runtime for a sibling's long write, as a change of bytes does. So do `close`, `dup2`, `execve` and `exit`
 in a process that has taken locks (`run/runtime/vfs/releases.h`).
 
 **Cost.** Those calls wait for the rest of that write.
 
-**What remains.** A holder that is killed meanwhile cannot wait. And a close looks at the start of the call, so a write that begins and fills a batch before the call ends is missed.
+**What that left.** A holder that is killed meanwhile cannot wait. And a close looks at the start of the call, so a write that begins and fills a batch before the call ends is missed.
 
 **What was weighed.** The daemon could let the release pass, but the next holder would then miss a write that had returned under the lock. To wait where the descriptor
 is forgotten would let another thread reuse its number first. The whole cure is that a write on the mount does not return during a job's long write to its file.
 
-**Test.** `tests/system/test_unlocks_during_long_writes.py`. The killed holder is its expected failure.
+**Second fix.** That cure, in the daemon. Before a long write's first part, the job waits for the mount's writes that its locks guard. From then until the last part is judged, or for 15 s of silence,
+such a write to that file waits before it is taken. So no release has one to wait for. The first fix stays, for a write that waits for another job's long write.
+
+**What remains.** By the code, a mapping's page or a truncation of that file can still hold up the release of a killed holder.
+
+**Test.** `tests/system/test_unlocks_during_long_writes.py`.

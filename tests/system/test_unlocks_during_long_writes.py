@@ -37,6 +37,5 @@ def test_a_long_write_is_whole_though_a_sibling_unlocks_while_a_plain_program_ap
     write_beside_releases(lab, release)
 
 
-@pytest.mark.known_bug("fence2", race=True)
 def test_a_long_write_is_whole_though_a_holder_is_killed_while_a_plain_program_appends(lab):
     write_beside_releases(lab, "kill")

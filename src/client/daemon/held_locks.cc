@@ -10,6 +10,7 @@
 
 #include "base/durable.h"
 #include "base/fd.h"
+#include "base/limits.h"
 #include "base/log.h"
 
 namespace ahead::client {
@@ -477,9 +478,40 @@ bool HeldLocks::may_job_release(StreamId stream, uint64_t last_batch, std::funct
   return false;
 }
 
+bool HeldLocks::may_job_send_part(StreamId stream, Ino file, std::function<void()> wake) {
+  const std::lock_guard lock(mutex_);
+  LongWrite& write = long_writes_.try_emplace({stream, file}, LongWrite{last_batch_}).first->second;
+  write.last_part = Clock::now();
+  if (!has_unjudged(stream, write.follows) && !std::exchange(write.are_all_taken, true))
+    write.follows = last_batch_;
+  if (!has_unjudged(stream, write.follows)) return true;
+  wake_ = std::move(wake);
+  return false;
+}
+
+void HeldLocks::end_long_write(StreamId stream, Ino file) {
+  const std::lock_guard lock(mutex_);
+  long_writes_.erase({stream, file});
+}
+
+std::optional<std::shared_ptr<void>> HeldLocks::admit_write(Ino file,
+                                                            std::vector<StreamId> guards) {
+  std::shared_ptr<void> holding = hold_up_jobs(guards);
+  const std::lock_guard lock(mutex_);
+  for (const StreamId guard : guards) {
+    // After that the servers, too, let other writers go ahead.
+    const std::chrono::nanoseconds patience(kLongWritePatienceNanoseconds);
+    const auto write = long_writes_.find({guard, file});
+    if (write != long_writes_.end() && Clock::now() < write->second.last_part + patience)
+      return std::nullopt;
+  }
+  return holding;
+}
+
 bool HeldLocks::end_job(StreamId stream, std::function<void()> wake) {
   constexpr size_t kMostEndedJobs = 256;  // for requests that had just found their guards
   const std::lock_guard lock(mutex_);
+  std::erase_if(long_writes_, [&](const auto& write) { return write.first.first == stream; });
   const auto job = jobs_.find(stream);
   if (job == jobs_.end()) return true;
   if (std::exchange(job->second, 0) != 0) generation_++;

@@ -104,6 +104,17 @@ class HeldLocks {
   bool may_job_release(StreamId stream, uint64_t last_batch, std::function<void()> wake);
   bool end_job(StreamId stream, std::function<void()> wake);
 
+  // The servers keep a write of the mount's until the end of a job's long write to that file, and
+  // that end may be behind a release which the write holds up. So the two take turns here.
+  //
+  // The first is for each part but the last. It is false, as above, while earlier writes are
+  // unjudged.
+  bool may_job_send_part(StreamId stream, Ino file, std::function<void()> wake);
+  void end_long_write(StreamId stream, Ino file);
+  // Nothing while one of those jobs is in a long write to the file. Otherwise none begins until the
+  // result has gone, and the writes that were taken meanwhile have been judged.
+  std::optional<std::shared_ptr<void>> admit_write(Ino file, std::vector<StreamId> guards);
+
  private:
   struct Lost {
     std::string descriptor;              // the path in /proc of one that has it open
@@ -116,6 +127,12 @@ class HeldLocks {
 
     uint64_t oldest = UINT64_MAX;  // its start
     bool only_writers = false;     // so a read-only descriptor holds none of the locks
+  };
+
+  struct LongWrite {
+    uint64_t follows = 0;        // a batch
+    bool are_all_taken = false;  // of the writes that had been admitted
+    Clock::time_point last_part;
   };
 
   std::string note_of(LostFile file) const;
@@ -142,6 +159,7 @@ class HeldLocks {
   std::function<void()> wake_;
   std::map<StreamId, pid_t> jobs_;   // with their supervisors, or 0 once those have gone
   std::deque<StreamId> ended_jobs_;  // the latest
+  std::map<std::pair<StreamId, Ino>, LongWrite> long_writes_;
 };
 
 }  // namespace ahead::client

@@ -141,6 +141,9 @@ class JobServer {
   bool overtakes_writes(const Step& step, const UnsentBatch& unsent) const;
   bool is_barred(const Job& job, const UnsentBatch& unsent) const;
   bool awaits_stores(const Job& job, UnsentBatch& unsent, const std::function<void()>& wake);
+  // See HeldLocks::may_job_send_part.
+  bool awaits_turn_for_long_write(const Job& job, const UnsentBatch& unsent,
+                                  const std::function<void()>& wake);
   std::vector<uint32_t> spoil_what_is_out_of_order(const Job& job, UnsentBatch& unsent);
   void send_unsent(const JobPtr& job);
   void send_barred();

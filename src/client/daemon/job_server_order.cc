@@ -33,7 +33,9 @@ void JobServer::note_judged_parts(Job& job, const std::map<Ino, bool>& parts, bo
     if (have_passed && std::exchange(write.is_kept, is_unfinished) != is_unfinished && job.socket)
       is_unfinished ? kept_files_++ : kept_files_--;
     write.expects_part |= !have_passed;
-    if (--write.unjudged_parts == 0 && !write.is_kept) job.long_writes.erase(file);
+    if (--write.unjudged_parts > 0 || write.is_kept) continue;
+    job.long_writes.erase(file);
+    engine_.held_locks().end_long_write(*job.stream, file);
   }
   if (!have_passed && !parts.empty()) asio::post(retry_.get_executor(), [this] { send_barred(); });
   if (kept_files_ <= std::max(before, kMaxLongWritesOfUser)) return;
@@ -92,6 +94,18 @@ bool JobServer::awaits_stores(const Job& job, UnsentBatch& unsent,
   if (!mapped_files_.save_stores_before(unsent.batch, engine_.cache().view(), done)) return false;
   unsent.has_stores = are_saved;
   return true;
+}
+
+bool JobServer::awaits_turn_for_long_write(const Job& job, const UnsentBatch& unsent,
+                                           const std::function<void()>& wake) {
+  for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
+    const auto* part = std::get_if<Mutation>(step);
+    if (part && part->verb == Verb::write && part->has(Mutation::kUnfinished) &&
+        !engine_.held_locks().may_job_send_part(*job.stream, part->ino, wake) &&
+        !may_hold_up_mount(job))
+      return true;
+  }
+  return false;
 }
 
 // Between the parts of a long write no batch may wait for the mount, whose writes may be waiting

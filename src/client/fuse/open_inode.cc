@@ -186,6 +186,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     lock.lock();
   }
   if (write.receipt && !unsent_.spooled) refresh_signed_handles(lock);
+  std::optional<std::shared_ptr<void>> admitted;
   if (continues_call(write, call)) {
     AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));  // or the record would be torn
     // The budget may be full of writes that wait for another client's call, and that client's of
@@ -195,8 +196,14 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     });
     lock.unlock();
   } else {
+    // A job's write may itself be waiting for these.
+    if (write.thread == 0 || call_.left > 0) admitted.emplace();
     lock.unlock();
     budget_.wait_for_room(ino_);
+    while (!admitted && !(admitted = share_.client().held_locks().admit_write(ino_, guards))) {
+      if (request.mount.self_access.has_ended()) return Error{EIO};
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    }
   }
   const Lock turn(turn_);
   const bool waits = drain_if_short_of_room(write);
