@@ -15,7 +15,11 @@ whoever locks next. And the daemon cannot clear the kernel's error in time, sinc
 
 **Cost.** A few bytes for each such file that nobody syncs, until the daemon ends.
 
-**What remains.** `sync_file_range` sends no request, and so still succeeds. It does not wait for a `write` to be saved either. That case of the test keeps its mark.
+**`sync_file_range`** sends no request, so only the kernel's error reaches it. The kernel keeps that twice: as a count, which each open file compares with its own, and as a flag for the next closer.
+The WRITE now fails again where no close can matter: the file has one opener, who has closed nothing and has no lock. The daemon then clears the flag by a `sync_file_range` of its own, before anybody can lock the file.
+
+**What remains.** If the file is locked, is open twice, or has had a descriptor closed, `sync_file_range` still succeeds. It does not wait for a `write` to be saved either. One case of the test keeps its mark.
+To fail the WRITE only for a thread that is seen in that call would cover locks. But `/proc/PID/syscall` waits for an `execve`, which may be waiting for that very page.
 
 **Test.** `test_a_sync_succeeds_only_if_the_stores_before_it_were_saved` in `tests/system/test_refused_stores_and_later_syncs.py`, and the test after it.
 

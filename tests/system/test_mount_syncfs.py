@@ -163,11 +163,18 @@ def test_syncfs_misses_no_write_on_an_older_kernel(lab, flags):
         os.close(file)
 
 
-def test_only_msync_waits_for_the_stores_to_a_mapping(lab):
-    near, far = lab.client("near"), lab.client("far")
-    writer, syncer = start_writer_in_a_cut(lab, far, "pages[0] = 1; print(); input(); pages.flush()")
+@pytest.mark.known_bug("mount3")
+def test_syncfs_waits_for_the_stores_to_a_mapping(lab):
+    """P2. The kernel tells the daemon of neither the store nor the call."""
+    near, far = lab.client("near"), lab.client("far", settings=['patience = "5s"'])
+    _, syncer = start_writer_in_a_cut(lab, far, "pages[0] = 1")
     syncer.tell()
-    assert syncer.read_line() == "Success\n"
+    assert syncer.read_line() != "Success\n" or near.plain("head -c 1 file").output == "\1"
+
+
+def test_msync_waits_for_the_stores_to_a_mapping(lab):
+    near, far = lab.client("near"), lab.client("far")
+    writer, _ = start_writer_in_a_cut(lab, far, "pages[0] = 1; print(); input(); pages.flush()")
     writer.tell()
     eventually(lambda: waits_in_the_kernel(writer) or "request_wait" in Path(f"/proc/{writer.process.pid}/wchan").read_text())
     far.link("--heal")

@@ -15,9 +15,10 @@ ENDINGS = {
 os.fsync(os.open("copy", os.O_RDWR))""",
     "sync_file_range": """ctypes.memset(pages, ord("x"), size.value)
 assert libc.sync_file_range(file, ctypes.c_long(0), size, 7) == 0"""}
+ENDINGS["sync_file_range under a lock"] = "os.lockf(file, os.F_LOCK, 0)\n" + ENDINGS["sync_file_range"]
 
 
-@pytest.mark.known_bug("retry1", controls=("fsync", "control"))
+@pytest.mark.known_bug("retry1", controls=("fsync", "sync_file_range", "control"))
 @pytest.mark.parametrize("ending", [*ENDINGS, "control"])
 def test_a_sync_succeeds_only_if_the_stores_before_it_were_saved(lab, ending):
     """P2, P40. The control has room."""
@@ -35,3 +36,15 @@ def test_the_next_fsync_hears_of_the_refused_stores_of_a_program_that_has_ended(
     ann.plain(f"""{PYTHON} -c '{MAPPER}os.close(file), ctypes.memset(pages, ord("x"), size.value)'""", cwd="build")
     ann.plain("sync copy", cwd="build", status=1)
     ann.plain("sync copy", cwd="build")
+
+
+@pytest.mark.parametrize("naming", ["mv new/copy saved", "mv new/copy other", "ln new/copy other", "mv new other"])
+def test_a_closed_file_whose_stores_were_refused_is_not_given_a_name_unawares(lab, naming):
+    """P2. Once that has been said, or the file has been emptied, it can be."""
+    ann = lab.client("ann")
+    ahead(f"quota set {lab.folder} / 256KiB"), ann.plain("mkdir new unrelated; echo good >saved")
+    mapper = f"""{PYTHON} -c '{MAPPER}os.close(file), ctypes.memset(pages, ord("x"), size.value), libc.munmap(pages, size)'"""
+    ann.plain(mapper, cwd="new"), ann.plain("mv unrelated moved")
+    assert "quota" in ann.plain(naming, status=1).errors
+    assert ann.plain("cat saved; ls").output.split() == ["good", "moved", "new", "saved"]
+    ann.plain(mapper, cwd="new"), ann.plain(f"echo better >new/copy; {naming}")

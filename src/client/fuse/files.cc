@@ -229,6 +229,23 @@ void allow_size(MountState& mount, const Handle& handle, uint64_t end, fuse_sess
   if (handle.direct) size.allow(end);
 }
 
+// sync_file_range sends no request, and hears only of an error that the kernel was given. But the
+// kernel also gives that to whoever next closes the file, and then does not tell us of that close,
+// which ends their locks. So nobody else may have the file open, and we take that second copy away.
+void fail_page_if_harmless(Request& request, const Handle& handle, int error) {
+  MountState& mount = request.mount;
+  if (handle.keeps_locks || handle.last_closer != 0 || handle.inode->has_locks() ||
+      !mount.handles.is_only_handle(handle) || !request.reply(fuse_reply_err, error))
+    return;
+  const auto own = mount.self_access.open_later(handle.inode->ino(), PageKeeper::kOpenFlag, false);
+  if (const Result<int>& file = own.get()) {
+    // There is no page to wait for.
+    std::ignore = mount.self_access.run(
+        [&] { return sync_file_range(*file, kMaxFileSize, 1, SYNC_FILE_RANGE_WAIT_BEFORE) == 0; });
+  }
+  mount.self_access.close_later(own);
+}
+
 Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t size, off_t offset,
                    fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
@@ -251,14 +268,14 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
       write_part(request, **handle, bytes, size, offset, file, guard ? &*guard : nullptr, receipt);
   page_turn = {};
   MountState& first = *mount.all_users().front();
-  // The kernel would give a page's error to whoever next closes the file, and not tell us of that
-  // close, which ends their locks. So it is for msync, fsync, close and syncfs to report.
+  // It is for msync, fsync, close and syncfs to report.
   if (!taken && file->writepage) {
     if (inode.losses() != losses || !inode.was_superseded((*handle)->id))
-      first.handles.note_lost_stores(inode.ino(), taken.error().code);
+      untold_losses(mount).note_stores(inode.ino(), inode.place(), taken.error().code);
     inode.note_lost_pages((*handle)->id, losses, taken.error().code);
     if (const auto barrier = first.sync_barriers.barrier_for_a_write())
       barrier->error = taken.error().code;
+    fail_page_if_harmless(request, **handle, taken.error().code);
     taken = {};
   }
   auto found = taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
@@ -320,6 +337,8 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   request.note_unsaved(nullptr);
   if (handle.writes && saved) show_to_other_users(request.mount, *handle.inode);
   if (!saved) request.mount.share.client().note_lost_writes(request.thread, saved.error().code);
+  if (!saved && (saved.error().code == EDQUOT || saved.error().code == ENOSPC))
+    untold_losses(request.mount).note_writes(handle.inode->ino(), saved.error().code);
   const Status unlocked = releasing ? release_locks(request.mount, handle, owner) : Status();
   const Status warned = warn_of_last_close(request, handle);
   return !saved ? saved : !unlocked ? unlocked : warned;
@@ -342,16 +361,16 @@ Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
   // A job opens a handle just for this call, which stands for a descriptor of any age.
   const bool stands_in = (*handle)->keeps_locks && !((*handle)->reads && (*handle)->writes);
   OpenInode& inode = *(*handle)->inode;
-  Handles& for_all = request.mount.all_users().front()->handles;
+  UntoldLosses& untold = untold_losses(request.mount);
   Status saved = own;
   if (saved)
     saved = inode.report_loss_since(stands_in ? 0 : (*handle)->all_earlier_losses, (*handle)->id);
-  if (saved && !stands_in) saved = for_all.report_lost_stores(inode.ino());
+  if (saved && !stands_in) saved = untold.find(inode.ino());
   if (!saved) {
     AHEAD_TRY(request.set_interruptible(Interruptible::no));
     if (request.interrupted()) return saved;
     if (!own) inode.note_told_of_loss((*handle)->id);
-    if (!stands_in) for_all.forget_lost_stores(inode.ino());
+    if (!stands_in) untold.forget(inode.ino());
     return saved;
   }
   show_to_other_users(request.mount, inode);
@@ -408,6 +427,7 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   } else {
     AHEAD_TRY(request.change(std::move(mutations)));
   }
+  if (resizes && new_size == 0) untold_losses(request.mount).forget(ino);
   if (!open) return {};
   if (resizes) open->lookers.note_resize(new_size);
   if (open->lookers.note_growth(least_size)) open->lookers.await_even_asleep(request.mount.session);

@@ -7,6 +7,7 @@
 namespace ahead::client::mount {
 
 std::shared_ptr<Handle> Handles::open(Ino ino, uint64_t node, int access_mode) {
+  if (access_mode != O_RDONLY) share_.learn_of_quota(ino);
   auto handle = std::make_shared<Handle>();
   const std::lock_guard lock(mutex_);
   handle->id = HandleId{++last_id_};
@@ -71,22 +72,6 @@ Status Handles::report_writers_loss(Ino ino) {
   lock.unlock();
   for (const auto& writer : writers) AHEAD_TRY(writer->report_loss());
   return {};
-}
-
-void Handles::note_lost_stores(Ino ino, int error) {
-  const std::lock_guard lock(mutex_);
-  lost_stores_[ino] = error;
-}
-
-Status Handles::report_lost_stores(Ino ino) {
-  const std::lock_guard lock(mutex_);
-  const auto lost = lost_stores_.find(ino);
-  return lost == lost_stores_.end() ? Status() : Error{lost->second};
-}
-
-void Handles::forget_lost_stores(Ino ino) {
-  const std::lock_guard lock(mutex_);
-  lost_stores_.erase(ino);
 }
 
 std::shared_ptr<Handle> Handles::makers_handle(Ino ino, pid_t thread) {

@@ -8,6 +8,7 @@
 #include "client/fuse/folder_locks.h"
 #include "client/fuse/open_inode.h"
 #include "client/fuse/page_keeper.h"
+#include "client/fuse/untold_losses.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::client::mount {
@@ -79,6 +80,8 @@ class Handles {
   Handles(Share& share, uint64_t ids_from) : share_(share), last_id_(ids_from) {}
 
   WriteSpool& spool() { return spool_; }
+  // On a shared host, those of the first user serve all.
+  UntoldLosses& untold_losses() { return untold_losses_; }
   FolderLocks& folder_locks() { return folder_locks_; }
   std::shared_ptr<Handle> open(Ino ino, uint64_t node, int access_mode);
   void close(HandleId id);
@@ -91,11 +94,6 @@ class Handles {
   bool may_have_stores(Ino ino);
   // That of any handle that is open for writing to it.
   Status report_writers_loss(Ino ino);
-  // A mapping outlasts its descriptor, so the loss of its stores is kept for the file's next fsync,
-  // even if nothing has the file open meanwhile.
-  void note_lost_stores(Ino ino, int error);
-  Status report_lost_stores(Ino ino);
-  void forget_lost_stores(Ino ino);
   // Null unless that thread has made the file, and has yet to close it.
   std::shared_ptr<Handle> makers_handle(Ino ino, pid_t thread);
   bool is_only_handle(const Handle& handle);  // of its inode
@@ -142,13 +140,13 @@ class Handles {
   Share& share_;
   WriteBudget budget_;
   WriteSpool spool_;
+  UntoldLosses untold_losses_;
   std::mutex mutex_;
   uint64_t last_id_, last_drop_ = 0;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
   std::unordered_map<Ino, Pages> pages_;
   std::unordered_map<Ino, uint64_t> least_sizes_;
-  std::unordered_map<Ino, int> lost_stores_;
   std::unordered_multiset<Ino> written_;  // once for each handle that writes
   FolderLocks folder_locks_;              // last, since its threads use the rest
 };

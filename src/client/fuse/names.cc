@@ -202,22 +202,23 @@ Status report_own_loss(Request& request, Ino ino) {
 
 // A new version is often given its name while it is still open. Whoever finds the name must find
 // the bytes, and an old version must not give way to one whose writes are being lost.
-Status save_before_naming(Request& request, Ino ino) {
+Status save_before_naming(Request& request, Ino ino, bool replaces = false) {
   AHEAD_TRY(request.mount.share.await_earlier_writes(ino));
-  const auto open = request.mount.handles.open_inode(ino);
-  if (!open) return {};
-  const uint64_t losses = open->losses();
-  AHEAD_TRY(take_stores(request, ino));
-  open->drain();
-  AHEAD_TRY(open->report_loss_since(losses, {}));
-  return report_own_loss(request, ino);
+  if (const auto open = request.mount.handles.open_inode(ino)) {
+    const uint64_t losses = open->losses();
+    AHEAD_TRY(take_stores(request, ino));
+    open->drain();
+    AHEAD_TRY(open->report_loss_since(losses, {}));
+    AHEAD_TRY(report_own_loss(request, ino));
+  }
+  return untold_losses(request.mount).report(ino, replaces);
 }
 
-Status save_before_moving(Request& request, Ino folder, const char* name) {
+Status save_before_moving(Request& request, Ino folder, const char* name, bool replaces) {
   const CacheView cache = request.mount.share.cache();
   const std::optional<Ino> ino = cache.find_name(folder, name);
   if (Inode moved; ino && cache.find_inode(*ino, moved) && !moved.is_folder())
-    return save_before_naming(request, *ino);
+    return save_before_naming(request, *ino, replaces);
   // It is not known which files are in a folder. Another volume may be down.
   for (const Ino file : request.mount.share.client().earlier_writes().files()) {
     if (volume_of(file) == volume_of(folder))
@@ -233,7 +234,7 @@ Status save_before_moving(Request& request, Ino folder, const char* name) {
     const Result<Inode> moved = request.mount.share.name(folder, name);
     if (!moved || open->may_be_within(moved->ino)) return saved;
   }
-  return {};
+  return ino ? untold_losses(request.mount).report_below(request.mount.share, *ino) : Status();
 }
 
 Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const char* name) {
@@ -259,8 +260,11 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return Error{EINVAL};
   if (to_folder == FUSE_ROOT_ID && strcmp(to_name, kByInodeFolder) == 0) return Error{EPERM};
   if (folder != to_folder) request.note_move_lock(ino_of(folder));
-  AHEAD_TRY(save_before_moving(request, ino_of(folder), name));
-  if (flags & RENAME_EXCHANGE) AHEAD_TRY(save_before_moving(request, ino_of(to_folder), to_name));
+  const bool replaces =
+      request.mount.share.cache().find_name(ino_of(to_folder), to_name) != Ino::none;
+  AHEAD_TRY(save_before_moving(request, ino_of(folder), name, replaces));
+  if (flags & RENAME_EXCHANGE)
+    AHEAD_TRY(save_before_moving(request, ino_of(to_folder), to_name, true));
   if (flags == 0)
     request.unlinking = request.mount.unlinks.begin(request.thread, ino_of(to_folder), to_name);
   AHEAD_TRY(request.change({{.verb = Verb::rename,

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "client/fuse/open_inode.h"
+#include "client/fuse/untold_losses.h"
 
 namespace ahead::client::mount {
 
@@ -138,25 +139,7 @@ void OpenInode::note_place(Place place) {
 }
 
 bool OpenInode::may_be_within(Ino moved) {
-  if (moved == ino_) return true;
-  const Result<Inode> file = share_.inode(ino_);
-  if (file && file->links == 0) return false;
-  Lock lock(mutex_);
-  const Place place = place_;
-  lock.unlock();
-  if (!file || file->links > 1 || place.folder == Ino::none) return true;
-  if (const Result<Inode> named = share_.name(place.folder, place.name);
-      !named || named->ino != ino_)
-    return true;
-  // The cache can be stale enough to hold a cycle.
-  Ino at = place.folder;
-  for (size_t depth = 0; at != moved && depth < kMaxPath; depth++) {
-    if (is_volume_root(at)) return false;
-    const Result<Inode> folder = share_.inode(at);
-    if (!folder) return true;
-    at = folder->parent;
-  }
-  return true;
+  return mount::may_be_within(share_, ino_, place(), moved);
 }
 
 uint64_t OpenInode::losses(bool only_writes) {

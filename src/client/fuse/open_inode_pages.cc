@@ -25,6 +25,7 @@ bool OpenInode::may_pages_lack(Version content) {
 void OpenInode::note_saved(const Parcel& parcel, const Verdict& verdict) {
   const auto saved = std::ranges::find(verdict.inodes, ino_, &Inode::ino);
   if (saved == verdict.inodes.end()) return;
+  share_.note_quota(ino_, verdict);
   locked_at_ = std::max(locked_at_, saved->content_version);
   if (paged_version_ == saved->content_version - parcel.writes.size())
     paged_version_ = saved->content_version;

@@ -9,6 +9,12 @@ bool OpenInode::may_lack_room(const Write& write) {
   // Nobody hears the answer to a mapping's page, so its refusal must count as a loss.
   if (write.thread == 0) return false;
   if (share_.client().is_full(ino_)) return true;
+  // A colleague can take any amount of room at once. So what is known of it serves only a writer
+  // that goes on without a pause, and would hear of a refusal from its next write.
+  if (const Share::QuotaNews news = share_.quota_news(ino_); news.has_quota) {
+    const std::chrono::nanoseconds pause(2 * share_.client().round_trip() + 10 * kMillisecond);
+    if (writes_taken() == 0 || Clock::now() > news.heard_at + pause) return true;
+  }
   const std::optional<uint64_t> room = share_.client().room_in(ino_);
   if (!room) return false;
   const Result<Inode> saved = share_.inode(ino_);
@@ -23,7 +29,8 @@ bool OpenInode::may_lack_room(const Write& write) {
     for (const Parcel& parcel : sent_) writes += parcel.writes.size();
     needed += write.data.size() + writes * 2 * kBlockBytes;
   }
-  return needed + budget_.spent() + kQuotaUnitBytes > *room;
+  // The last is what a colleague's mount may have on its way.
+  return needed + budget_.spent() + kMaxUnsavedMountBytes > *room;
 }
 
 // A shell's `echo >file` takes no notice of an error from close, so EDQUOT or ENOSPC should come

@@ -66,6 +66,10 @@ void drop_old_pages(MountState& mount, OpenInode& open, Version content);
 // be truncating the file.
 Status take_stores(Request& request, Ino file);
 
+inline UntoldLosses& untold_losses(MountState& mount) {
+  return mount.all_users().front()->handles.untold_losses();
+}
+
 // Returns the new inode.
 Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
                            std::string_view target = {});

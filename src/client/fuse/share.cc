@@ -1,5 +1,7 @@
 #include "client/fuse/share.h"
 
+#include <fcntl.h>
+
 #include <thread>
 
 #include "base/clock.h"
@@ -29,8 +31,9 @@ Result<Inode> Share::name(Ino folder, std::string_view name) {
   return found == Ino::none ? Inode{} : inode(*found);
 }
 
-Result<Inode> Share::fresh_name(Ino folder, std::string_view name, const std::string& rest) {
-  for (Inode inode;;) {
+Result<Inode> Share::fresh_name(Ino folder, std::string_view name, const std::string& rest,
+                                bool may_sketch) {
+  for (Inode known;;) {
     AHEAD_TRY(client_.want({.kind = Want::Kind::name,
                             .fresh = true,
                             .ino = folder,
@@ -38,8 +41,17 @@ Result<Inode> Share::fresh_name(Ino folder, std::string_view name, const std::st
                             .rest = rest}));
     const std::optional<Ino> found = cache_.find_name(folder, name);
     if (found == Ino::none) return Inode{};
-    if (found && cache_.find_inode(*found, inode)) return inode;
+    if (found && is_volume_root(*found))
+      return may_sketch ? sketch_of_root(*found, folder) : inode(*found, true);
+    if (found && cache_.find_inode(*found, known)) return known;
   }
+}
+
+Inode Share::sketch_of_root(Ino root, Ino parent) const {
+  if (Inode known; cache_.find_inode(root, known)) return known;
+  Inode closed{.ino = root, .mode = S_IFDIR, .links = 2};
+  closed.parent = parent;
+  return closed;
 }
 
 Result<std::vector<char>> Share::listing(const Inode& folder) {
@@ -78,6 +90,25 @@ Status Share::await_earlier_writes(Ino file) {
   return {};
 }
 
+Share::QuotaNews Share::quota_news(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  const auto found = quota_news_.find(volume_of(ino));
+  return found == quota_news_.end() ? QuotaNews{} : found->second;
+}
+
+void Share::note_quota(Ino ino, const Verdict& verdict) {
+  const std::lock_guard lock(mutex_);
+  quota_news_[volume_of(ino)] = {verdict.room.has_value(), Clock::now()};
+}
+
+void Share::learn_of_quota(Ino file) {
+  if (quota_news(file).heard_at != Clock::time_point()) return;
+  // Only the verdict on a change tells of the room, and this one changes nothing.
+  StepWriter steps;
+  steps.add(Mutation{.verb = Verb::lock, .flags = Mutation::kFlock, .ino = file, .mode = F_UNLCK});
+  if (const Result<Verdict> verdict = submit(std::move(steps)).get()) note_quota(file, *verdict);
+}
+
 std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Expires expires) {
   auto promise = std::make_shared<std::promise<Result<Verdict>>>();
   auto future = promise->get_future();
@@ -90,6 +121,7 @@ std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Expi
   batch.expires = expires;
   client_.submit(std::move(batch), [this, promise, stream = *stream](Result<Verdict> verdict) {
     if (verdict) {
+      if (!verdict->inodes.empty()) note_quota(verdict->inodes.back().ino, *verdict);
       give_back(stream);
     } else {
       client_.close_stream(stream.id);

@@ -71,7 +71,11 @@ class Share {
   // What the name leads to, perhaps stale. An Inode without a number if it is absent.
   Result<Inode> name(Ino folder, std::string_view name);
   // The same, as of this call. The `rest` of the path comes into the cache with it.
-  Result<Inode> fresh_name(Ino folder, std::string_view name, const std::string& rest = {});
+  // With `may_sketch` it waits for no other volume, and gives the next for the root of one.
+  Result<Inode> fresh_name(Ino folder, std::string_view name, const std::string& rest = {},
+                           bool may_sketch = false);
+  // Only its number and type are sure.
+  Inode sketch_of_root(Ino root, Ino parent) const;
   // ListedNames, as of `folder` or later.
   Result<std::vector<char>> listing(const Inode& folder);
   // Client::refresh, for any number of inodes.
@@ -82,6 +86,16 @@ class Share {
 
   // Of the inode's volume.
   Result<Space> space(Ino ino) { return client_.space(ino); }
+
+  // What the mount last heard of a quota in the inode's volume. Client::room_in() has the amount.
+  struct QuotaNews {
+    bool has_quota = false;
+    Clock::time_point heard_at;
+  };
+  QuotaNews quota_news(Ino ino);
+  void note_quota(Ino ino, const Verdict& verdict);
+  // Asks, unless the mount has heard of that volume.
+  void learn_of_quota(Ino file);
 
   // Sends one batch, in no order with any other.
   std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {}, Expires expires = {});
@@ -106,6 +120,7 @@ class Share {
   const Identity& user_;
   std::mutex mutex_;
   std::vector<Stream> idle_streams_;
+  std::map<VolumeId, QuotaNews> quota_news_;
 };
 
 }  // namespace ahead::client::mount

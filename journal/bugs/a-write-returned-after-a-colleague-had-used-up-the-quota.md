@@ -1,0 +1,21 @@
+# A write returned after a colleague had used up the quota
+
+Bug: rest2. **Fixed in part.**
+Found by: the author of the fix for a [full share](a-returned-write-met-a-full-share.md)
+
+**How it showed.** A script opened a file, a colleague took the rest of the quota, and the script's `printf` succeeded. Only `close` gave `EDQUOT`, which a shell ignores.
+So it went for a client's first append to a volume that had long been full.
+
+**Cause.** A write waited only if it would not fit in the room that the last verdict had told of, however old that was. With no verdict yet, there was taken to be no quota.
+
+**Fix.** Under a quota a write waits if it is the file's first, or comes after a pause of two round trips, or within 64 MiB of the limit. The first open for writing in a volume asks whether it has a quota.
+If a write is refused at `close` all the same, for a quota or a full disk, the next `rename` by which its file would replace another fails.
+
+**Cost.** Under a quota, a round trip more for each file that is written in several calls, and for each line of a slow log. Such a write also waits in an outage. Within 64 MiB of a limit, each write takes a round trip.
+
+**What remains.** A shell still goes on, and may remove an original, if the quota is newer than the client's last verdict, or the disks' reserve is half spent before the client hears that they are full, or a colleague takes over
+64 MiB during the last writes of a run. Only a round trip for every write would end that.
+
+**Other ways.** To let returned writes overdraw the quota would break its promise, and any client can claim that a write has returned.
+
+**Test.** `tests/system/test_writes_beside_a_colleagues_quota.py`. One case of its last test is the expected failure.

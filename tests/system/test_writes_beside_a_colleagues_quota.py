@@ -1,0 +1,35 @@
+"""A shell ignores what `close` returns, so a write for which there is no room must fail by itself."""
+import subprocess
+
+import pytest
+from harness import ahead
+from test_found_by_history import ASK, ask
+
+
+@pytest.mark.parametrize("quota, before", [(8 << 30, ":"), (1 << 20, ":"), (1 << 20, "printf header >&3")])
+def test_a_write_fails_if_a_colleague_has_just_used_up_the_quota(lab, quota, before):
+    """P82."""
+    ann, bob = lab.client("ann"), lab.client("bob")
+    ahead(f"quota set {lab.folder} / {quota}")
+    script = ann.start_plain(f"exec 3>copy; {before}; echo; read; printf %999s x >&3 || echo refused", stdin=subprocess.PIPE)
+    script.read_line(), bob.plain(f"fallocate -l {quota - 512} ballast"), ann.link("--rtt=500ms"), script.tell()
+    assert script.finish().output == "refused\n"
+
+
+def test_a_clients_first_write_fails_in_a_volume_that_is_full(lab):
+    lab.client("bob").plain("touch log; fallocate -l 1M ballast"), ahead(f"quota set {lab.folder} / 1MiB")
+    assert lab.client("ann", rtt="200ms").plain("printf %999s x >>log || echo refused").output == "refused\n"
+
+
+@pytest.mark.known_bug("rest2", controls=["renames"])
+@pytest.mark.parametrize("then", ["mv draft results", "rm results"], ids=["renames", "removes"])
+def test_a_script_destroys_nothing_after_a_write_that_only_close_has_refused(lab, then):
+    """P2, P82. The client has not heard that the volume has been given a quota."""
+    ann = lab.client("ann", settings=["syncfs_may_miss_writes = true"])
+    ann.plain("echo precious >results")
+    script = ann.start_plain(ASK, stdin=subprocess.PIPE)
+    draft = ask(script, 'os.open("draft", os.O_WRONLY | os.O_CREAT)')
+    ann.link("--cut"), ahead(f"quota set {lab.folder} / 1KiB")
+    assert ask(script, f'os.write({draft}, b"precious" * 100)') == "800"
+    ann.link("--heal"), script.finish(), ann.plain(then, status=None)
+    assert "precious" in ann.plain("cat *").output
