@@ -15,8 +15,7 @@ in_a_job_and_on_the_mount = pytest.mark.parametrize("where", LAUNCHERS)
 
 
 @pytest.mark.parametrize("between", ["os.fstat(log)", "os.getppid()"])
-@pytest.mark.parametrize("where, size", [("job", 0), ("job", 3_000_000), ("mount", 0),
-                                         pytest.param("mount", 3_000_000, marks=pytest.mark.known_bug("pages3", race=True))])
+@pytest.mark.parametrize("where, size", [("job", 0), ("job", 3_000_000), ("mount", 0), ("mount", 3_000_000)])
 def test_a_reader_reaches_the_end_of_a_log_that_grows_faster_than_the_round_trip(lab, where, size, between):
     """Only a try in which it has waited counts. One that a busy machine has put off would miss the end on local disk too."""
     office, centre = lab.client("office", "100ms"), lab.client("centre")

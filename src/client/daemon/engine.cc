@@ -107,23 +107,32 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
 // server. So the sequencer is told at the same time, and the program waits for both replies.
 void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
   using Reader = DemandFetcher::Reader;
-  if (!want.fresh) {
-    return demand_fetcher_.want(std::move(want), std::move(done), DemandFetcher::Extent::front,
-                                job == StreamId{} ? Reader::daemon : Reader::job);
-  }
-
-  if (job != StreamId{} && want.kind == Want::Kind::inode) {
+  using Extent = DemandFetcher::Extent;
+  const Reader reader = job == StreamId{} ? Reader::daemon : Reader::job;
+  const auto note_follower = [this, file = want.ino] {
     const std::chrono::nanoseconds reading(kOpenFileRefreshSeconds * kSecond +
                                            3 * link_.timing().round_trip());
-    cache_filler_.note_follower(want.ino, Clock::now() + reading);
+    cache_filler_.note_follower(file, Clock::now() + reading);
+  };
+  // The mount's reader would never reach an end that moves while each last block is being fetched.
+  if (reader == Reader::daemon && want.kind == Want::Kind::content) {
+    done = [=, this, file = want.ino, size = want.size, done = std::move(done)](int error) {
+      if (const auto now = cache_.index().last_known(file); now && now->size > size)
+        note_follower();
+      done(error);
+    };
   }
+  if (!want.fresh)
+    return demand_fetcher_.want(std::move(want), std::move(done), Extent::front, reader);
+
+  if (job != StreamId{} && want.kind == Want::Kind::inode) note_follower();
   struct Both {
     Want want;
     DemandFetcher::Done done;
     int open = 2, error = 0;
   };
   const auto both = std::make_shared<Both>(want, std::move(done));
-  const auto one_done = [this, both, job](int error) {
+  const auto one_done = [this, both, job, reader](int error) {
     if (error) both->error = error;
     if (--both->open > 0) return;
     if (both->error) return both->done(both->error);
@@ -134,7 +143,7 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
       read_leases_.note_activity();
       read_leases_.note_miss(*known, job == StreamId{});
     }
-    demand_fetcher_.want(std::move(both->want), std::move(both->done));
+    demand_fetcher_.want(std::move(both->want), std::move(both->done), Extent::front, reader);
   };
   PastRead read{want.ino, want.kind == Want::Kind::name ? want.name : "", ReportReads::kNow};
   if (Inode inode; want.kind == Want::Kind::inode && cache_.view().find_inode(want.ino, inode) &&
@@ -142,7 +151,7 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
     read.name = PastRead::kStatus;
   fetcher_.fetch({ReportReads{{read}, job}},
                  [one_done](Fetcher::Outcome& outcome) { one_done(outcome.error); });
-  demand_fetcher_.want(std::move(want), one_done);
+  demand_fetcher_.want(std::move(want), one_done, Extent::front, reader);
 }
 
 // What is out of reach stays in the cache, from which a running program may still take its pages.

@@ -125,6 +125,7 @@ void DemandFetcher::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order or
   const Question question{waiter->want.kind, waiter->want.ino, waiter->want.name};
   if (shared && !asked_.emplace(question, waiter.get()).second) return;
   waiter->asking = true;
+  if (waiter->stops_at_junction()) order.at_junction = [waiter] { waiter->want.fresh = false; };
   fetcher_.fetch(std::move(order), [=, this](Fetcher::Outcome& outcome) {
     stop_sharing(*waiter);
     waiter->asking = waiter->want.fresh = false;
@@ -158,6 +159,9 @@ std::optional<int> DemandFetcher::advance(const std::shared_ptr<Waiter>& waiter)
   if (!want.fresh) {
     if (want.kind == Want::Kind::content) return advance_content(waiter);
     if (has_metadata(want)) return 0;
+    if (waiter->stops_at_junction() &&
+        is_volume_root(cache_.view().find_name(want.ino, want.name).value_or(Ino::none)))
+      return 0;
     // A version that the job predicted, and that never came to be.
     if (waiter->answers > 0 && want.kind == Want::Kind::listing &&
         cache_.index().listed_version(want.ino))

@@ -38,6 +38,11 @@ class DemandFetcher {
 
  private:
   struct Waiter {
+    // The mount may be holding the kernel's lock on the folder, and the next volume may be down.
+    bool stops_at_junction() const {
+      return reader == Reader::daemon && want.kind == Want::Kind::name;
+    }
+
     Want want;
     Done done;
     Extent extent;

@@ -34,6 +34,7 @@ struct Fetcher::Progress {
   std::vector<Hash> chunks;
   std::vector<Ino> trees;
   Done done;
+  std::function<void()> at_junction;
   CacheFiller::Pages pages;
   Outcome outcome;
   bool is_bulk = false;
@@ -43,6 +44,7 @@ struct Fetcher::Progress {
 void Fetcher::fetch(Order order, Done done) {
   const auto progress = std::make_shared<Progress>();
   progress->done = std::move(done);
+  progress->at_junction = std::move(order.at_junction);
   if (const std::optional<VolumeId> volume = only_volume_of(order.question)) {
     progress->volume = *volume;
     progress->chunks = order.chunks;
@@ -80,6 +82,8 @@ void Fetcher::fetch(Order order, Done done) {
     outcome.content_bytes += content;
     outcome.inodes += reply.facts.inodes.size();
     outcome.bytes += content + reply.facts.inodes.size() * kBytesPerInode;
+    if (reply.more && reply.junction && !outcome.error && progress->at_junction)
+      progress->at_junction();
     if (reply.more) return on_arrival_();
     reply.facts = {.gone = std::move(reply.facts.gone), .lists = std::move(reply.facts.lists)};
     outcome.last = std::move(reply);

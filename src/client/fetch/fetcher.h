@@ -21,6 +21,8 @@ class Fetcher {
     Lane lane = Lane::urgent;
     std::vector<Hash> chunks;  // that it is to bring: one for each of its inodes or ranges
     bool is_survey = false;    // a tree's names alone, which nothing waits for
+    // For a path: the names up to another volume are in the cache, and the rest is yet to come.
+    std::function<void()> at_junction;
   };
 
   class Route {

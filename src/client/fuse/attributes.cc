@@ -282,6 +282,10 @@ Result<Inode> inode_to_show(Request& request, Ino ino) {
 }
 
 Result<struct stat> status_of(Request& request, const Inode& inode) {
+  if (is_volume_root(inode.ino) && inode.is_folder()) {
+    if (Inode known; !request.mount.share.cache().find_inode(inode.ino, known))
+      return to_stat(inode, 0);  // see Walk::may_sketch
+  }
   // The kernel cuts every user's mappings down to the size that it hears.
   if (inode.is_file()) AHEAD_TRY(catch_up_with_other_users(request.mount, inode.ino));
   const auto open = inode.is_file() ? request.mount.handles.open_inode(inode.ino) : nullptr;

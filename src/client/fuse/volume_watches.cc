@@ -241,6 +241,10 @@ bool VolumeWatches::tell(const Place& place, const SavedChange& change, Kind kin
     if (Inode now; kind == Kind::close && mount_.share.cache().find_inode(ino, now) &&
                    now.content_version > content)
       return {};  // somebody is writing it again
+    // The news of a growing file may have been kept from the cache: see CacheFiller::note_follower.
+    if (Inode now; mount_.handles.open_inode(ino) && mount_.share.cache().find_inode(ino, now) &&
+                   now.is_file() && now.content_version < content)
+      std::ignore = mount_.share.inode(ino, true);
     const auto by_name = [&](const Echoes::Folder& at) {
       return mount_.echoes.change(at, place.name, ino, kind);
     };

@@ -136,6 +136,7 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   if (!share_.cache().find_inode(ino, folder)) return fetch(ino, name);
   std::optional<Inode> found = cached_name(folder, name);
   if (!found) return fetch(ino, name);
+  const bool is_sketch = is_volume_root(found->ino) && may_sketch(ino, name);
 
   // A move had better wait for its folders' servers now, before it keeps other moves waiting.
   const bool waits_early = is_move() && share_.client().is_cut_off();
@@ -147,7 +148,7 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
                                 {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
   // A look-up in it would bring that guess.
   const bool is_next = defers && found->is_folder() && !is_searched_for_dots(paths_, name);
-  if (found->ino != Ino::none && !is_next) {
+  if (found->ino != Ino::none && !is_next && (defers || !is_sketch)) {
     guesses.push_back(guess_about(*found, defers ? Aspect::access : Aspect::attributes));
   }
   if (defers) {
@@ -155,7 +156,8 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
     answer_ = Answer::guessed;
     return *found;
   }
-  const bool lists = opens_folder() && found->is_folder() && !goes_on(ino, name, *found);
+  const bool lists =
+      !is_sketch && opens_folder() && found->is_folder() && !goes_on(ino, name, *found);
   if (lists) guesses.push_back(guess_about(*found, Aspect::content));
   const Result<size_t> held = settle_with(guesses);
   AHEAD_TRY(held);
@@ -163,9 +165,16 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   // The verdict has brought the true attributes, but the sequencer does not count that as a read,
   // and might backdate a job's change past it. A listing is asked for again anyway.
   if (*held < guesses.size() - (lists ? 1 : 0)) return fetch(ino, name);
+  if (is_sketch) answer_ = Answer::none;
   const bool only_looks = paths_.size() == 1 && paths_[0].goal == Goal::none;
   may_have_ended_ = only_looks && !found->is_folder() && !found->is_symlink();
   return *found;
+}
+
+bool Walk::may_sketch(Ino folder, std::string_view name) const {
+  if (!call_ || !call_->keeps_nothing || is_searched_for_dots(paths_, name)) return false;
+  const Ino cached = share_.cache().find_name(folder, name).value_or(Ino::none);
+  return cached == Ino::none || !dentries_.knows(cached);
 }
 
 bool Walk::may_meet_read_only_mount() const {
@@ -217,7 +226,9 @@ Result<Inode> Walk::fetch(Ino folder, std::string_view name) {
   if (!open_guesses_.empty()) earlier = share_.submit(steps_of(open_guesses_.take()));
   Inode known;
   const bool is_removed = share_.cache().find_inode(folder, known) && known.links == 0;
-  Result<Inode> found = share_.fresh_name(folder, name, names_after(paths_, name));
+  const bool sketches = may_sketch(folder, name);
+  Result<Inode> found = share_.fresh_name(folder, name, names_after(paths_, name), sketches);
+  if (sketches && found && is_volume_root(found->ino)) answer_ = Answer::none;
   if (earlier.valid()) {
     const Result<Verdict> verdict = earlier.get();
     AHEAD_TRY(verdict);

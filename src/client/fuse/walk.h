@@ -96,6 +96,10 @@ class Walk {
   bool may_meet_read_only_mount() const;
   // The kernel then crosses to another file system, and likewise sends no further request.
   bool may_be_mount_point(std::string_view name, bool has_looked);
+  // Linux holds a folder's lock during the first look-up of a name in it. If that is another
+  // volume's root, the caller had better wait for that volume in its next request. This says
+  // whether the kernel is sure to make one before it uses more than the root's number.
+  bool may_sketch(Ino folder, std::string_view name) const;
   Result<Inode> answer(Ino folder, std::string_view name);
   Result<Inode> fetch(Ino folder, std::string_view name);
   // After ESTALE from a folder. True if its path has ceased to lead to it, and false if it has come
