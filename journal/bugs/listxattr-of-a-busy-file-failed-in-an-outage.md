@@ -5,8 +5,10 @@ Found by: a tester of the fixes to jobs
 
 **How it showed.** While a colleague kept setting an attribute, a job's `listxattr` gave `EIO` after the client's patience.
 
-**Cause.** From reading the code: a busy file's attributes are read through the mount, which is tried only once.
+**Cause.** A busy file's attributes are read through the mount, which was tried only once.
 
-**Fix.** None yet. Use `outlast_outage`.
+**Fix.** The call waits for the daemon and the servers, and is made again. `statfs` asked the mount only once too, and now does the same.
+
+**Cost.** None.
 
 **Test.** `test_a_look_at_a_busy_files_xattrs_outlasts_an_outage`.

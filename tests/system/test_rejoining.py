@@ -214,15 +214,10 @@ def test_a_shell_kills_only_the_holders_of_a_lost_lock(lab, earlier):
     assert "ended by 15" in terminal.transcript, terminal.transcript[-500:]
 
 
-@pytest.mark.known_bug("record8", controls=["control"])
 @pytest.mark.parametrize("launcher", ["setpriv", "env"], ids=["plain", "control"])
 def test_a_plain_program_that_never_used_the_share_does_not_fail_its_job(lab, launcher):
     """P13, P186: `ahead run` returns the command's status once its writes are saved, and a job outlasts a restart of its
-    daemon.
-
-    If a plain program such as `sudo` is running when the daemon ends, the job's status 0 becomes 125, and it says that not all
-    was saved. All was, and that program has neither a file nor its working folder on the share. Cause: note_lost_daemon() in
-    run/supervisor/supervisor.cc takes every running plain program for one that has lost writes."""
+    daemon."""
     office = lab.client("office")
     job = office.start(
         f"echo saved >file; cd /; {launcher} sh -c 'echo ready; read line'; cat $OLDPWD/file", stdin=subprocess.PIPE
@@ -232,12 +227,17 @@ def test_a_plain_program_that_never_used_the_share_does_not_fail_its_job(lab, la
     assert job.finish().output == "saved\n"
 
 
-@pytest.mark.known_bug("known3", controls=["control"])
+@pytest.mark.parametrize("opening, status", [("3<file", 0), ("3>>file", 125)])
+def test_only_a_plain_program_that_may_write_to_the_dead_mount_fails_its_job(lab, opening, status):
+    office = lab.client("office")
+    job = start_ready(office, f"touch file; setpriv sh -c '(exec {opening}; echo ready; read line; true); true'")
+    kill_and_restart(office), job.tell(), job.finish(status)
+
+
 @trigger("stop", "kill")
 def test_a_job_whose_output_is_a_file_of_the_share_outlasts_its_daemon(lab, case):
     """P186: "A job outlasts a stop, kill or restart of its daemon, unless it holds a lock". A farm's scheduler opens the job's
-    log before it starts the job, as `ahead run -- make >log` does. That descriptor dies with the mount, so every later line
-    fails."""
+    log before it starts the job, as `ahead run -- make >log` does."""
     office, centre = lab.client("office"), lab.client("centre")
     job = office.start_plain(f"exec {BIN}/ahead run -- bash -ec 'echo one; echo ready >&2; read; echo two; touch built' >log",
                              stdin=subprocess.PIPE)

@@ -6,7 +6,6 @@ from harness import PYTHON
 from restart_rig import pausing_python, start_ready
 
 
-@pytest.mark.known_bug("rerun5", controls=["control"], race=True)
 @pytest.mark.lab(leases=False)  # The file counts as busy only after some wrong guesses.
 @pytest.mark.parametrize("call", ["listxattr", "stat"], ids=["listxattr", "control"])
 def test_a_look_at_a_busy_files_xattrs_outlasts_an_outage(lab, call):

@@ -102,6 +102,10 @@ struct Settings {
     return status;
   }
 
+  // By which the job knows a file of the share, whichever daemon's mount it was opened on.
+  FileId id_on_share(Ino ino) const { return {shown_device, static_cast<uint64_t>(ino)}; }
+  bool is_on_share(FileId id) const { return id.device == shown_device || id.device == device; }
+
   size_t job_size;  // tells the runtime that it was built with this supervisor
   pid_t supervisor;
   uint64_t stream;  // its StreamId

@@ -82,8 +82,7 @@ void close_output_copy(const Description& description) {
   if (description.on_mount == Ino::none) return;
   const int copy = [&] {
     const JobLock lock;
-    const Sink* const sink =
-        job().sinks.find({job().settings.device, static_cast<uint64_t>(description.on_mount)});
+    const Sink* const sink = job().sinks.find(job().settings.id_on_share(description.on_mount));
     return sink && sink->description == description.opened_at ? sink->fd : -1;
   }();
   if (copy >= 0) ::dup3(STDIN_FILENO, copy, O_CLOEXEC);  // which is /dev/null

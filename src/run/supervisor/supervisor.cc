@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include "run/supervisor/mappers.h"
+#include "run/supervisor/plain_writers.h"
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/regions.h"
 #include "run/supervisor/shown_folder.h"
@@ -277,12 +278,7 @@ void Supervisor::note_trouble(const std::string& trouble, const LinkReport& link
 void Supervisor::note_lost_daemon() {
   note_trouble("the client daemon has stopped");
   pipeline_.warnings().start_over();
-  // Their files have died with the mount, and they may never look at what `close` says.
-  const JobLock lock;
-  job().processes.for_each([&](const Process& process) {
-    if (process.is_outside && process.state == Process::State::running)
-      plain_programs_loss_ = ENOTCONN;
-  });
+  if (may_plain_programs_lose_writes()) plain_programs_loss_ = ENOTCONN;
 }
 
 void Supervisor::look_for_daemon() {

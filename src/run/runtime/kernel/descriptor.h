@@ -59,6 +59,7 @@ struct Descriptor {
   bool was_mapped = false;     // of a local file, whose flock a mapping keeps
   bool is_listed_by_us = false;     // a local folder whose offsets are vfs/listing.h's cookies
   bool has_kernels_offset = false;  // a folder that an outsider shares, so the kernel lists it
+  bool has_kernels_flock = false;   // such a folder that the job has inherited
   bool has_unsaved_writes = false;  // of a local file: see saves_at_close()
 
   bool met_end = false;           // the last read was at the end of the file
@@ -125,7 +126,7 @@ inline Pipe* own_pipe(int fd) {
 inline Ino ino_on_share(const Descriptor& file) {
   if (file.kind == Descriptor::Kind::share) return file.ino;
   const bool is_on_mount = file.kind == Descriptor::Kind::inherited &&
-                           file.id.device == job().settings.device && S_ISREG(file.stream_type);
+                           job().settings.is_on_share(file.id) && S_ISREG(file.stream_type);
   return is_on_mount ? Ino{file.id.inode} : Ino::none;
 }
 inline bool owns_locks(const Descriptor& file) {

@@ -35,6 +35,7 @@ void adopt(int fd) {
   if (adopted.is_folder && status.st_dev == job().settings.device) {
     adopted.kind = Kind::share;
     adopted.ino = Ino{status.st_ino};
+    adopted.has_kernels_flock = true;
   }
   OwnedFd kept(fd);
   install(kept, adopted);

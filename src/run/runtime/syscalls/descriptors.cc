@@ -24,6 +24,7 @@
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/streams.h"
+#include "run/state/mount_errors.h"
 
 namespace ahead::run {
 namespace {
@@ -103,6 +104,8 @@ long sys_close(int fd) {
   if (is_inherited_from_share(file)) waiting.emplace();
   const long result = sys(SYS_close, fd);
   if (result != -EBADF) forget(fd);
+  // What the job writes through such a descriptor does not count on the close to be saved.
+  if (waiting && is_daemons_end(result)) return saved;
   return result < 0 || saved == -EINVAL ? result : saved;
 }
 
@@ -235,7 +238,8 @@ long OwnOps::set_flags(int fd, int flags) const {
 long FileOps::control(int fd, unsigned request, long argument) const {
   const SyscallArgs call = syscall_args(SYS_ioctl, fd, request, argument);
   auto* number = reinterpret_cast<int*>(argument);
-  if (is_inherited_from_share(descriptor(fd)) && request != FIONREAD) return -ENOTTY;
+  if (is_inherited_from_share(descriptor(fd)))
+    return request == FIONREAD ? pass(call, "f", "ioctl") : -ENOTTY;
   if (request == TIOCGPGRP || request == TIOCGSID) {
     AHEAD_PASS(call_now(call));
     *number = known_group(*number);

@@ -4,6 +4,7 @@
 #include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/epoll.h"
+#include "run/runtime/syscalls/inherited_calls.h"
 #include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -128,7 +129,7 @@ long hand_over_file(int fd, int extra_flags) {
 }
 
 Descriptor as_inherited(const Descriptor& file) {
-  const FileId on_share{job().settings.device, static_cast<uint64_t>(file.ino)};
+  const FileId on_share = job().settings.id_on_share(file.ino);
   return {.kind = Kind::inherited,
           .cloexec = file.cloexec,
           .awaits_name = file.awaits_name,
@@ -157,7 +158,7 @@ long hand_over_descriptor(int fd, Recipient recipient) {
   // none of its writes lingers in the mount, where the job would miss it when it reads by name.
   if (is_file(fd)) AHEAD_PASS(hand_over_file(fd, recipient == Recipient::anybody ? O_SYNC : 0));
   notice_handed_over_files();
-  return 0;
+  return revive_inherited_log(fd);
 }
 
 long give_offset_to_kernel(int fd) {
@@ -174,6 +175,8 @@ void adopt_if_file(int fd, bool cloexec) {
                       .stream_type = S_IFREG,
                       .own = {.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL))},
                       .id = FileId::of(status)};
+  if (job().settings.is_on_share(received.id))
+    received.id = job().settings.id_on_share(Ino{status.st_ino});
   received.description = number_description(fd, received.id);
   OwnedFd real(fd);
   install(real, received);

@@ -10,6 +10,7 @@
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/hand_over.h"
+#include "run/runtime/syscalls/inherited_calls.h"
 #include "run/runtime/syscalls/limits.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
@@ -33,11 +34,6 @@ namespace {
 
 using Kind = Descriptor::Kind;
 using Offset = std::optional<uint64_t>;
-
-long save_on_mount(long fd) {
-  const MayWaitOnMount waiting;
-  return sys(SYS_fsync, fd);
-}
 
 bool has_rare_flags(const SyscallArgs& call) {
   return (call.number == SYS_preadv2 || call.number == SYS_pwritev2) &&
@@ -189,9 +185,13 @@ long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   // The kernel sets the offset after an append by the size that it last heard of.
   if (struct stat status; is_on_share && sys(SYS_fcntl, call.arguments[0], F_GETFL) & O_APPEND)
     AHEAD_PASS(catch_up_inherited(static_cast<int>(call.arguments[0]), status));
-  const long written = pass(call, "", "writing outside");
-  // The mount saves in the background, and what the job does next does not pass through it.
-  if (written > 0 && is_on_share) AHEAD_PASS(save_on_mount(call.arguments[0]));
+  AHEAD_PASS(wait_until_committed("writing outside"));
+  std::optional<MayWaitOnMount> waiting;
+  if (is_on_share) waiting.emplace();
+  const long written = call_on_inherited(call, "f", is_on_share ? call_at_offset : call_outside);
+  // If the mount has failed in the middle, the rest follows.
+  thread().was_cut_short |= is_on_share && written > 0 && !program().size_limit &&
+                            !(sys(SYS_fcntl, call.arguments[0], F_GETFL) & O_APPEND);
   if (written <= 0 || !job().sinks.might_have(id)) return written;
   const bool appends = sys(SYS_fcntl, call.arguments[0], F_GETFL) & O_APPEND;
   // Others have output held for it, and stream_offset() counts from there.
@@ -199,6 +199,33 @@ long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   Sink* sink = job().sinks.find(id);
   if (sink && sink->kind == Sink::Kind::stream && (appends || sink->description == description))
     sink->saved_size += written;
+  return written;
+}
+
+// To an inherited file of the share. Through the mount, nobody could tell whether one that had
+// failed with the daemon was saved.
+long append_and_wait(int fd, std::span<const iovec> parts) {
+  size_t size = 0;
+  for (const iovec& part : parts) size += part.iov_len;
+  job().has_output_on_share = program().has_held_output = true;
+  if (program().size_limit && size > 0) AHEAD_PASS(keep_to_size_limit(fd, size, {}));
+  Descriptor log{.kind = Kind::share,
+                 .own = {.flags = O_WRONLY | O_APPEND},
+                 .ino = ino_on_share(descriptor(fd))};
+  std::optional<LongWrite> long_write;
+  if (size > kLargestWrite || parts.size() > 1) long_write.emplace();
+  const auto append = [&](std::span<const char> piece, Offset, size_t done) -> long {
+    if (done == size) return 0;
+    const size_t good = readable_bytes(piece.data(), std::min(piece.size(), size - done));
+    const bool is_last = good < piece.size() || done + good == size;
+    piece = piece.first(good);
+    AHEAD_PASS(make_steady(piece));
+    if (long_write) AHEAD_PASS(long_write->claim(log.ino, done == 0, is_last));
+    return good > 0 ? write_share(log, piece, 0) : -EFAULT;
+  };
+  const long written = in_pieces(fd, parts, 0, kLargestWrite, append);
+  long_write.reset();
+  if (written > 0) retry_on_restart([] { return wait_until_files_committed("writing outside"); });
   return written;
 }
 
@@ -222,95 +249,6 @@ long write_stream(const SyscallArgs& call, std::span<const char> bytes) {
     if (await_verdict() < 0 || more == kRestart) continue;
     if (more < 0) break;
     done += more;
-  }
-  return static_cast<long>(done);
-}
-
-long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
-          int pipe_flags = 0) {
-  const Descriptor& source = descriptor(from);
-  if (!source.may_read()) return -EBADF;
-  if ((from_offset && !writable(from_offset)) || (to_offset && !writable(to_offset)))
-    return -EFAULT;
-  if ((from_offset && *from_offset < 0) || (to_offset && *to_offset < 0)) return -EINVAL;
-  uint64_t offset = from_offset ? *from_offset : 0;
-  if (!from_offset) AHEAD_PASS(current_offset(from, offset));
-  const std::span<char> buffer = scratch<char>(std::min(count, kLargestWrite / 4));
-  const long got = read_at(from, buffer, offset);
-  if (got <= 0) return got;
-  // A pipe takes as much as it has room for, and the call then returns.
-  const bool is_to_pipe = own_pipe(to) && !own_pipe(to)->partner && !own_pipe(to)->socket;
-  const long written =
-      is_to_pipe ? write_pipe(to, buffer.first(got), pipe_flags | kWriteSome)
-                 : sys_write(syscall_args(to_offset ? SYS_pwrite64 : SYS_write, to, buffer.data(),
-                                          got, to_offset ? *to_offset : 0));
-  AHEAD_PASS(written);
-  AHEAD_PASS(await_verdict());
-  if (to_offset) *to_offset += written;
-  if (from_offset) *from_offset += written;
-  if (!from_offset)
-    retry_on_restart(
-        [&] { return set_offset(descriptor(present_number_of(from)), offset + written); });
-  return written;
-}
-
-// The ranges must not overlap, once the count has been cut at the file's end.
-long copy_within_file(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count) {
-  if ((from_offset && !writable(from_offset)) || (to_offset && !writable(to_offset)))
-    return -EFAULT;
-  uint64_t source = from_offset ? *from_offset : 0, target = to_offset ? *to_offset : 0;
-  if (!from_offset) AHEAD_PASS(current_offset(from, source));
-  if (!to_offset) AHEAD_PASS(current_offset(to, target));
-  const uint64_t later = std::max(source, target);
-  if (later + count < later) return -EOVERFLOW;
-  if (later > INT64_MAX) return -EINVAL;
-  const uint64_t gap = later - std::min(source, target);
-  if (char byte; gap < count) {
-    const long got = read_at(from, {&byte, 1}, source + gap);
-    if (got != 0) return got > 0 ? -EINVAL : got;
-  }
-  return copy(from, from_offset, to, to_offset, count);
-}
-
-// Empty if it is anything else. It must not be a folder.
-FileId id_of_regular_file(int fd) {
-  const Descriptor& file = descriptor(fd);
-  if (file.kind == Kind::share) return {job().settings.device, static_cast<uint64_t>(file.ino)};
-  if (file.kind == Kind::local || S_ISREG(file.stream_type)) return file.id;
-  struct stat status;
-  return file.kind == Kind::outside && stat_without_asking(fd, status) == 0 &&
-                 S_ISREG(status.st_mode)
-             ? FileId::of(status)
-             : FileId{};
-}
-
-// For a source that is the kernel's. Its own copy would take the target's offset at the start and
-// set it at the end, over whatever those who share it have written meanwhile.
-long copy_from_outside(int from, int64_t* from_offset, int to, size_t count) {
-  constexpr size_t kMostAtOnce = 16 * kMiB;
-  if (from_offset && !writable(from_offset)) return -EFAULT;
-  if (from_offset && *from_offset < 0) return -EINVAL;
-  AHEAD_PASS(wait_until_files_committed("a copy from outside"));
-  const long start = from_offset ? *from_offset : sys(SYS_lseek, from, 0, SEEK_CUR);
-  AHEAD_PASS(start);
-  size_t done = 0;
-  for (count = std::min(count, kMostAtOnce); done < count;) {
-    const std::span<char> buffer = scratch<char>(std::min(count - done, kLargestWrite / 4));
-    const long got = [&] {
-      const MayWaitOnMount waiting;
-      return sys(SYS_pread64, from, buffer.data(), buffer.size(), start + done);
-    }();
-    const long written =
-        got <= 0 ? got : retry_on_restart([&] { return write_bytes(to, buffer.first(got)); });
-    if (written < 0 && done == 0) return written;
-    done += std::max(written, 0L);
-    if (written < std::ssize(buffer)) break;
-  }
-  if (from_offset) {
-    *from_offset += static_cast<int64_t>(done);
-  } else {
-    retry_on_restart([&] { return wait_until_committed("a copy from outside"); });
-    sys(SYS_lseek, from, start + done, SEEK_SET);
   }
   return static_cast<long>(done);
 }
@@ -368,7 +306,7 @@ long FileOps::write(const SyscallArgs& call) const {
   AHEAD_PASS(spare_inherited_original(call));
   const Descriptor& to = descriptor(fd);
   const bool is_handed_over = is_inherited_from_share(to) && to.may_write() && !to.holds_output;
-  if (is_handed_over && !may_hold_for_handed_over(fd)) return write_stream_now(call, to);
+  const bool may_hold = !is_handed_over || may_hold_for_handed_over(fd);
   // If it wrote a log on the share itself, it would have to wait for the server.
   if (is_committed() && !is_inherited_from_share(to) && !has_relayed_output_held(to))
     return write_stream_now(call, to);
@@ -381,14 +319,21 @@ long FileOps::write(const SyscallArgs& call) const {
   if (bytes.empty() && to.holds_output && to.may_write() && !S_ISSOCK(to.stream_type) &&
       !transfer.offset)
     return 0;
-  const bool holdable =
-      !transfer.offset && !transfer.syncs && bytes.size() <= kLargestWrite && !program().size_limit;
+  const long as_change = is_inherited_from_share(to) ? prepare_append(fd) : kMustWait;
+  if (as_change != kMustWait) AHEAD_PASS(as_change);
   std::span<const char> steady = bytes;
-  if (!holdable || make_steady(steady) < 0) return write_stream_now(call, to);
-  if (is_inherited_from_share(to)) {
-    if (const long appended = append_to_log(fd, steady); appended != kMustWait) return appended;
-  }
-  return write_stream(call, steady);
+  const bool holdable = may_hold && !transfer.offset && !transfer.syncs &&
+                        bytes.size() <= kLargestWrite && !program().size_limit &&
+                        make_steady(steady) >= 0;
+  if (as_change == kMustWait)
+    return holdable ? write_stream(call, steady) : write_stream_now(call, to);
+  if (const long held = holdable ? append_to_log(fd, steady) : kMustWait; held != kMustWait)
+    return held;
+  const long written = append_and_wait(fd, transfer.parts);
+  if (struct stat status; written > 0 && !transfer.offset &&
+                          retry_on_restart([&] { return catch_up_inherited(fd, status); }) == 0)
+    sys(SYS_lseek, fd, status.st_size, SEEK_SET);
+  return written;
 }
 
 long OwnOps::read(const SyscallArgs& call) const {
@@ -487,74 +432,6 @@ long is_appending_file(int fd) {
   if (!S_ISREG(file.stream_type)) return 0;
   const long flags = stream_flags(fd);
   return flags < 0 ? flags : (flags & O_APPEND) != 0;
-}
-
-long prepare_copy_to(int fd, bool may_block) {
-  if (is_inherited_from_share(descriptor(fd)))
-    job().has_output_on_share = program().has_held_output = true;
-  // The kernel may wait for its source, and would then write whatever has been held meanwhile.
-  if (may_block) AHEAD_PASS(stop_relaying_if_handed_over(fd));
-  return follow_copied_output(fd) ?: await_backlog(fd);
-}
-
-long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, const char* reason) {
-  if (const Descriptor& file = descriptor(to);
-      file.kind == Kind::share && file.may_write() && is_read_only(file.mount))
-    return -EROFS;
-  const bool is_on_share = is_inherited_from_share(descriptor(to));
-  if (call.number == SYS_sendfile || !call.arguments[3]) AHEAD_PASS(give_offset_to_kernel(to));
-  AHEAD_PASS(prepare_to_splice_from(static_cast<int>(call.arguments[call.number == SYS_sendfile])));
-  AHEAD_PASS(prepare_copy_to(to, call.number != SYS_copy_file_range));
-  const long copied = pass(call, roles, reason);
-  // See write_stream_now().
-  if (copied > 0 && is_on_share) AHEAD_PASS(save_on_mount(to));
-  return copied;
-}
-
-long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
-  if (own_pipe(from) && own_pipe(to) && own_pipe(from)->socket && !offset)
-    return sys_splice(from, nullptr, to, nullptr, count, 0);
-  if (appends_unknown_to_kernel(to) && descriptor(from).may_read()) return -EINVAL;
-  if (!is_file(from) && has_shared_offset(to) && id_of_regular_file(from) != FileId{})
-    return copy_from_outside(from, offset, to, count);
-  if (!is_file(from))
-    return copy_in_kernel(syscall_args(SYS_sendfile, to, from, offset, count), to, "ff",
-                          "sendfile");
-  const Descriptor &source = descriptor(from), &target = descriptor(to);
-  if (!source.may_read() || (target.is_ours() && !target.may_write())) return -EBADF;
-  const long appends = is_appending_file(to);
-  AHEAD_PASS(appends);
-  if (source.is_folder || appends) return -EINVAL;
-  return copy(from, offset, to, nullptr, count);
-}
-
-long splice_from_file(int from, int64_t* offset, int pipe, size_t count, int pipe_flags) {
-  return descriptor(from).is_folder ? -EINVAL
-                                    : copy(from, offset, pipe, nullptr, count, pipe_flags);
-}
-
-long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
-                         unsigned flags) {
-  if (flags != 0) return -EINVAL;
-  const Descriptor &source = descriptor(from), &target = descriptor(to);
-  if (source.is_folder || target.is_folder) return -EISDIR;
-  const FileId from_id = id_of_regular_file(from), to_id = id_of_regular_file(to);
-  if (from_id == FileId{} || to_id == FileId{}) return -EINVAL;
-  const long appends = is_appending_file(to);
-  AHEAD_PASS(appends);
-  if (!source.may_read() || (target.kind != Kind::outside && !target.may_write()) || appends)
-    return -EBADF;
-  if ((!is_file(from) || !is_file(to)) && from_id.device != to_id.device) return -EXDEV;
-  if (!is_file(from) && has_shared_offset(to) && !to_offset && from_id != to_id)
-    return copy_from_outside(from, from_offset, to, count);
-  if (from_id == to_id && source.kind == Kind::share && target.kind == Kind::share)
-    return copy_within_file(from, from_offset, to, to_offset, count);
-  // The kernel knows whether the ranges overlap.
-  if (from_id == to_id || !is_file(from) || target.kind == Kind::outside)
-    return copy_in_kernel(
-        syscall_args(SYS_copy_file_range, from, from_offset, to, to_offset, count, 0), to, "f-f",
-        from_id == to_id ? "a copy within one file" : "copy_file_range");
-  return copy(from, from_offset, to, to_offset, count);
 }
 
 long SeekableOps::list(int fd, std::span<char> buffer) const {

@@ -275,7 +275,7 @@ long lock_on_disk(const SyscallArgs& call) {
     if (descriptor(fd).id == id) AHEAD_PASS(replace_stand_in(fd));
   }
   if (file.kind == Descriptor::Kind::local && file.shared) file.shared->has_kernel_lock = true;
-  if (id.device == job().settings.device) {
+  if (job().settings.is_on_share(id)) {
     AHEAD_PASS(save_real_mappings());  // the lock may stand for other files than its own
     const JobLock lock;
     job().locks.note_untracked();
@@ -284,6 +284,15 @@ long lock_on_disk(const SyscallArgs& call) {
   const long result = pass(call, "f", "a lock on local disk");
   if (result == 0) note_lock_taken(false);
   return result;
+}
+
+// The mount takes it on the servers before its next answer: see client/fuse/folder_locks.h.
+long lock_inherited_folder(int fd, int operation) {
+  AHEAD_PASS(lock_on_disk(syscall_args(SYS_flock, fd, operation)));
+  if (operation & LOCK_UN) return 0;
+  const MayWaitOnMount waiting;
+  struct stat status;
+  return sys(SYS_fstat, fd, &status);
 }
 
 }  // namespace
@@ -315,6 +324,7 @@ long sys_flock(int fd, int operation) { return ops_of(fd).lock_whole(fd, operati
 
 long lock_whole_file(int fd, int operation) {
   if (descriptor(fd).flags() & O_PATH) return -EBADF;
+  if (descriptor(fd).has_kernels_flock) return lock_inherited_folder(fd, operation);
   const int kind = operation & ~LOCK_NB;
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return -EINVAL;
   const uint32_t mode = kind == LOCK_SH ? F_RDLCK : kind == LOCK_EX ? F_WRLCK : F_UNLCK;

@@ -1,9 +1,11 @@
 #include "run/runtime/syscalls/offsets.h"
 
 #include "run/runtime/syscalls/file_ops.h"
+#include "run/runtime/syscalls/inherited_calls.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/facts.h"
+#include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/streams.h"
 
@@ -73,6 +75,8 @@ long FileOps::seek(int fd, int64_t offset, int whence) const {
   if (file.kind == Kind::inherited && offset == 0 && whence == SEEK_CUR)
     return stream_offset(fd, file);
   AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_CUR));
+  if (whence >= SEEK_END && is_inherited_from_share(file))
+    return wait_until_committed("seeking outside") ?: call_on_inherited(call, "f", call_outside);
   return pass(call, "", "seeking outside");
 }
 

@@ -13,6 +13,7 @@
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/early_input.h"
+#include "run/runtime/syscalls/inherited_calls.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -138,7 +139,7 @@ class Translation {
     for (size_t i = 0, files = 0; i < roles_.size(); i++) {
       if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].open(call_.arguments[i], call_.number));
     }
-    long result = make_call(call_);
+    long result = call_on_inherited(call_, roles_, make_call);
     for (StandIn& stand_in : stand_ins_) {
       if (const long error = stand_in.finish(); error < 0 && result >= 0) result = error;
     }
@@ -409,7 +410,9 @@ long await_real_pipe(int fd, short events) {
 
 long take_input(const SyscallArgs& call, const char* reason, bool nonblocking) {
   AHEAD_PASS(redeliver_all_signals());
-  long result = read_early(call);
+  long result = is_inherited_from_share(descriptor(static_cast<int>(call.arguments[0])))
+                    ? wait_until_committed(reason) ?: call_on_inherited(call, "f", call_outside)
+                    : read_early(call);
   if (result == kMustWait) {
     AHEAD_PASS(await_true_input(static_cast<int>(call.arguments[0])));
     if (!is_committed() || program().is_threaded()) AHEAD_PASS(await_input(call, nonblocking));

@@ -127,17 +127,10 @@ long splice_and_save(int pipe, int fd, int64_t* offset, size_t count) {
   return moved;
 }
 
-// An inherited file cannot always be opened again, as when its owner has changed its mode since.
 long splice_to_inherited(int pipe, int fd, int64_t* offset, size_t count) {
-  const auto tell_mount = [&](unsigned command) {
-    const MayWaitOnMount waiting;
-    sys(SYS_ioctl, fd, command, 0);
-  };
   AHEAD_PASS(prepare_copy_to(fd));
-  tell_mount(kSaveEachWrite);
-  const long moved = pass(syscall_args(SYS_splice, pipe, 0, fd, offset, count, SPLICE_F_NONBLOCK),
-                          "f-f", "splice");
-  return tell_mount(kSaveInBackground), moved;
+  return pass(syscall_args(SYS_splice, pipe, 0, fd, offset, count, SPLICE_F_NONBLOCK), "f-f",
+              "splice");
 }
 
 long splice_to_share(int pipe, int fd, int64_t* offset, size_t count) {

@@ -27,7 +27,7 @@ namespace {
 
 // Leaves it in target.status. `wanted` is as for statx.
 long find_status(Target& target, unsigned wanted) {
-  if (!target.in_share && is_inherited_from_share(descriptor(target.fd)))
+  if (is_inherited_from_share(descriptor(target.fd)))
     return stat_inherited_from_share(target.fd, target.status);
   if (!target.in_share) {
     bool is_settled = false;
@@ -318,7 +318,8 @@ long sys_read_xattrs(const SyscallArgs& call) {
   const long result =
       lists ? list_share_xattrs(target, bytes)
             : get_share_xattr(target, reinterpret_cast<char*>(call.arguments[1]), bytes);
-  return result == kUseMount ? pass(call, roles, "extended attributes") : result;
+  if (result != kUseMount) return result;
+  return outlast_outage(target.inode.ino, [&] { return pass(call, roles, "extended attributes"); });
 }
 
 long sys_change_xattr(const SyscallArgs& call) {
@@ -407,10 +408,12 @@ long sys_statfs(const SyscallArgs& call) {
   // And another volume is asked about by the file itself, which may be new.
   AHEAD_PASS(wait_until_files_committed("free space"));
   const Time start = read_clock();
-  Path path;
-  set_path_by_inode(path, volume == VolumeId::root ? Ino::root : target.inode.ino);
-  const MayWaitOnMount waiting;
-  AHEAD_PASS(sys(SYS_statfs, path.c_str(), answer));
+  AHEAD_PASS(outlast_outage(target.inode.ino, [&] {
+    Path path;
+    set_path_by_inode(path, volume == VolumeId::root ? Ino::root : target.inode.ino);
+    const MayWaitOnMount waiting;
+    return sys(SYS_statfs, path.c_str(), answer);
+  }));
   const JobLock lock;
   if (volume == VolumeId::root) job().space = *answer;
   job().statistics.waits["free space"].total += read_clock() - start;

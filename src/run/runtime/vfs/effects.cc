@@ -188,7 +188,7 @@ void note_guess_after_effect(const Guess& guess) {
 long reserve_room(FileId file, uint64_t offset, uint64_t bytes, Risk& risk) {
   DiskReserves& reserves = job().reserves;
   const bool is_certain = file.device == reserves.memory_device ||
-                          (file.device == job().settings.device && share_has_room());
+                          (job().settings.is_on_share(file) && share_has_room());
   risk = is_certain ? Risk::none : Risk::testable;
   DiskReserve* reserve = reserves.find(file.device);
   if (is_certain || !reserve) return 0;

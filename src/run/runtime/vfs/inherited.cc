@@ -11,6 +11,7 @@
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
 #include "run/runtime/vfs/streams.h"
+#include "run/state/mount_errors.h"
 
 namespace ahead::run {
 namespace {
@@ -33,6 +34,12 @@ long require_own_right_to_write(Ino file) {
   AHEAD_PASS(unread);
   const Identity& user = job().settings.user;
   return user.owns(inode) || user.may(W_OK, inode) ? 0 : kMustWait;
+}
+
+[[gnu::noinline]] long stat_by_number(Ino file, struct stat& status) {
+  Path path;
+  set_path_by_inode(path, file);
+  return sys(SYS_stat, path.c_str(), &status);
 }
 
 }  // namespace
@@ -68,20 +75,25 @@ void adopt_inherited(int fd, bool is_standard) {
   install(kept, adopted);
 }
 
-long append_to_log(int fd, std::span<const char> bytes) {
-  const Descriptor& log = descriptor(fd);
+long prepare_append(int fd) {
   const long flags = stream_flags(fd);
   AHEAD_PASS(flags);
-  if (!(flags & O_APPEND) || flags & O_DSYNC || !log.may_write() || bytes.empty() ||
-      !readable(bytes.data(), bytes.size()))
-    return kMustWait;
-  AHEAD_PASS(require_own_right_to_write(Ino{log.id.inode}));
+  if (!(flags & O_APPEND) || !descriptor(fd).may_write()) return kMustWait;
+  AHEAD_PASS(require_own_right_to_write(ino_on_share(descriptor(fd))));
   // What has been written through the mount comes first, whether by the job or by whoever shares
-  // the description with it. With nothing unsaved, the fsync asks no server.
+  // the description with it. With nothing unsaved, the fsync asks no server. A new daemon sends
+  // what the last has left before it lets a job change the file.
   if (const Position held = job().journal.last_on_mount; held > job().journal.released)
     AHEAD_PASS(wait_until_committed("earlier output to a log on the share", held));
-  if (const MayWaitOnMount waiting; sys(SYS_fsync, fd) < 0) return kMustWait;
+  const MayWaitOnMount waiting;
+  sys(SYS_fsync, fd);  // if it fails, it is not for anything that the job has written
+  return 0;
+}
 
+long append_to_log(int fd, std::span<const char> bytes) {
+  const Descriptor& log = descriptor(fd);
+  if (log.flags() & O_DSYNC || bytes.empty() || !readable(bytes.data(), bytes.size()))
+    return kMustWait;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(require_known_quota(Ino{log.id.inode}));
     if (!share_has_room()) return kMustWait;
@@ -103,8 +115,10 @@ long append_to_log(int fd, std::span<const char> bytes) {
 // would ask the servers, so until the job has written there, it gets what the kernel remembers.
 // One that it has handed over may have changed by its name without that being noted.
 long stat_inherited_from_share(int fd, struct stat& status) {
-  if (descriptor(fd).may_write() && descriptor(fd).holds_output && !job().has_output_on_share)
-    return stat_without_asking(fd, status);
+  if (descriptor(fd).may_write() && descriptor(fd).holds_output && !job().has_output_on_share) {
+    AHEAD_PASS(stat_without_asking(fd, status));
+    return status.st_dev = descriptor(fd).id.device, 0;
+  }
   return catch_up_inherited(fd, status);
 }
 
@@ -118,7 +132,17 @@ long catch_up_inherited(int fd, struct stat& status) {
   if (job().overlay.might_have(Ino{descriptor(fd).id.inode}))
     AHEAD_PASS(wait_until_files_committed(kReason));
   const MayWaitOnMount waiting;
-  return sys(SYS_fstat, fd, &status);
+  const Ino file = ino_on_share(descriptor(fd));
+  for (MountRetries retries(true);; await_mount(file)) {
+    const long result =
+        is_on_former_mount(fd) ? stat_by_number(file, status) : sys(SYS_fstat, fd, &status);
+    if (!retries.allow(result)) return result;
+  }
+}
+
+void await_mount(Ino file) {
+  retry_on_restart(
+      [&] { return await_daemon() ?: fetch_fresh({.kind = Miss::Kind::inode, .ino = file}); });
 }
 
 }  // namespace ahead::run

@@ -29,13 +29,19 @@ inline bool is_inherited_from_share(const Descriptor& file) {
 // For a write to such a file in append mode, as in `ahead run make > log`, where make sets that
 // mode. It needs no offset, so it is an ordinary change to the share and is saved in its place
 // among the others. Through the mount, each `echo` of a makefile would have to be saved before the
-// next change was sent, at two round trips a line. Returns kMustWait if it is to go that way after
-// all.
+// next change was sent, at two round trips a line. This comes first, and gives kMustWait if it is
+// to go that way after all.
+long prepare_append(int fd);
+// Makes it without a checkpoint. kMustWait if the writer is to wait until it is saved.
 long append_to_log(int fd, std::span<const char> bytes);
 
 // fstat for such a file.
 long stat_inherited_from_share(int fd, struct stat& status);
 // The same, but never from memory. It also tells the kernel the size, by which mmap and splice go.
 long catch_up_inherited(int fd, struct stat& status);
+
+// After a call on that file has failed on the mount. Waits for the daemon and the servers, however
+// long that takes, and leaves the process committed.
+void await_mount(Ino file);
 
 }  // namespace ahead::run

@@ -61,7 +61,7 @@ long observe_names(Overlay::Node& folder) {
 
 long LocalView::add(FileId id, File*& file) {
   const Ino ino = job().local.inos.assign(id);
-  if (ino == Ino::none || id.device == job().settings.device) return kMustWait;
+  if (ino == Ino::none || job().settings.is_on_share(id)) return kMustWait;
   for (File& known : std::span(files_, file_count_)) {
     if (known.ino == ino) return file = &known, 0;
   }

@@ -8,6 +8,7 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/snapshots.h"
 #include "run/runtime/vfs/walk.h"
+#include "run/state/mount_errors.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
@@ -132,6 +133,10 @@ long find_descriptor(int fd, Target& target) {
     target.mount = found.mount;
     AHEAD_PASS(require_snapshot(found.ino, found.snapshot_id));
     return read_unguessed(found.ino, target.inode);
+  }
+  if (is_inherited_from_share(found) && (is_daemon_away() || is_on_former_mount(fd))) {
+    target.in_share = true;
+    return read_unguessed(ino_on_share(found), target.inode);
   }
   if (is_hidden(fd)) return -EBADF;
   target.start_looking();

@@ -124,11 +124,11 @@ void note_in_flight(const Stream& stream, Sink& sink, uint64_t bytes) REQUIRES_J
 long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Risk risk = Risk::testable;
-    if (S_ISREG(stream.type) && stream.id.device == job().settings.device)
+    if (S_ISREG(stream.type) && job().settings.is_on_share(stream.id))
       AHEAD_PASS(require_known_quota(Ino{stream.id.inode}));
     if (!S_ISREG(stream.type)) {
       AHEAD_PASS(assess(stream, bytes.size(), risk));
-    } else if (stream.id.device == job().settings.device && !share_has_room()) {
+    } else if (job().settings.is_on_share(stream.id) && !share_has_room()) {
       return kMustWait;  // a file on the mount cannot be given blocks beforehand
     } else if (stream.is_standard) {
       AHEAD_PASS(reserve_room(stream.id, kAtEndOfFile, bytes.size(), risk));
@@ -140,7 +140,7 @@ long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
     sink->is_standard |= stream.is_standard;
     const bool is_copied = risk == Risk::none && is_relayed(stream);
     is_copied ? hold_for_copier(*sink, bytes) : hold_write(*sink, bytes, risk);
-    if (S_ISREG(stream.type) && stream.id.device == job().settings.device) {
+    if (S_ISREG(stream.type) && job().settings.is_on_share(stream.id)) {
       job().journal.last_on_mount = job().journal.tail();
       job().has_output_on_share = true;
     }
@@ -246,7 +246,7 @@ long stream_offset(int fd, const Descriptor& stream) {
   if (offset < 0 || !job().sinks.might_have(stream.id)) return offset;
   // It asks where its own output ended, and an outsider may yet write before that.
   // Or the file is of the share, and the kernel may not know where an append begins.
-  if (program().has_held_output || (stream.id.device == job().settings.device && stream.may_read()))
+  if (program().has_held_output || (job().settings.is_on_share(stream.id) && stream.may_read()))
     return wait_until_committed("where an append ended") ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
   const bool appends = sys(SYS_fcntl, fd, F_GETFL) & O_APPEND;
   Position until = 0;

@@ -91,8 +91,7 @@ long Walk::in_own_proc(std::string_view path) {
     target_.folder = mine.executable.folder;
     return read_unguessed(mine.executable.ino, target_.inode);
   } else if (descriptor(fd).kind == Descriptor::Kind::inherited &&
-             descriptor(fd).id.device ==
-                 job().settings.device) {  // inherited, and read through the mount
+             job().settings.is_on_share(descriptor(fd).id)) {  // it is read through the mount
     target_.in_share = target_.present = true;
     target_.inherited_fd = fd;
     return read_unguessed(Ino{descriptor(fd).id.inode}, target_.inode);

@@ -86,7 +86,7 @@ int Streams::test(std::span<Output* const> group) {
   for (const auto& [sink, count] : bytes) {
     if (!is_file(*sink)) {
       if (const int error = await_room(*sink, count)) return error;
-    } else if (sink->id.device != job().settings.device) {
+    } else if (!job().settings.is_on_share(sink->id)) {
       struct stat status;
       if (::fstat(sink->fd, &status) < 0) return errno;
       const bool appends = ::fcntl(sink->fd, F_GETFL) & O_APPEND;
@@ -154,11 +154,12 @@ int Streams::make(Output& output) {
   }
   if (const auto promised = promised_.find(&sink); promised != promised_.end() && output.group)
     promised->second -= std::min(promised->second, output.patch.length);
-  if (is_file(sink) &&
-      (sink.id.device == job().settings.device || saves_at_close(sink.fd, sink.id))) {
-    Fd& kept = unsaved_[sink.id.key()];
-    if (!kept) kept = Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0));
-    if (!kept) abandon_job("the supervisor has too many files open");
+  if (is_file(sink) && (job().settings.is_on_share(sink.id) || saves_at_close(sink.fd, sink.id))) {
+    Unsaved& kept = unsaved_[sink.id.key()];
+    if (!kept.file) kept.file = Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0));
+    if (!kept.file) abandon_job("the supervisor has too many files open");
+    if (!kept.on_share && job().settings.is_on_share(sink.id))
+      kept.on_share.emplace(kept.file, Ino{sink.id.inode});
     is_awaited_by_share_ |= output.risk != Risk::none;
   }
   if (gathered_.empty()) first_gathered_ = output.at;
@@ -188,10 +189,13 @@ void Streams::flush() {
 
 void Streams::save_to_share() {
   if (!has_unsaved()) return;
-  is_saving_ = true;
   write_gathered(false);
-  for (auto& [key, file] : std::exchange(unsaved_, {})) {
-    if ((::fsync(file.get()) < 0 && errno != EINVAL) || ::close(file.release()) < 0)
+  is_saving_ = true;
+  for (auto& [key, unsaved] : std::exchange(unsaved_, {})) {
+    Fd& file = unsaved.file;
+    if (unsaved.on_share)
+      unsaved.on_share->save();
+    else if ((::fsync(file.get()) < 0 && errno != EINVAL) || ::close(file.release()) < 0)
       abandon_job(system_error("cannot save the job's output").message);
   }
   is_saving_ = false;
@@ -202,8 +206,14 @@ int Streams::write_gathered(bool may_refuse) {
   const Sink* sink = std::exchange(gathered_for_, nullptr);
   Pieces pieces = std::exchange(gathered_, {});
   if (!sink) return 0;
+  if (is_file(*sink) && job().settings.is_on_share(sink->id)) {
+    is_saving_ = true;
+    tell_size_to_kernel(*sink);
+    for (const std::string& piece : pieces) unsaved_.at(sink->id.key()).on_share->write(piece);
+    is_saving_ = false;
+    return 0;
+  }
   if (is_file(*sink)) {
-    if (sink->id.device == job().settings.device) tell_size_to_kernel(*sink);
     for (const std::string& piece : pieces) write_to_file(*sink, piece);
     return 0;
   }

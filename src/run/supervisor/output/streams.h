@@ -18,6 +18,7 @@
 #include "run/state/job.h"
 #include "run/supervisor/output/copier_feed.h"
 #include "run/supervisor/output/reserves.h"
+#include "run/supervisor/output/share_output.h"
 #include "run/supervisor/output/worker.h"
 
 namespace ahead::run {
@@ -45,6 +46,11 @@ class Streams {
     Worker thread{Worker::Start::later};
   };
 
+  struct Unsaved {
+    Fd file;
+    std::optional<ShareOutput> on_share;
+  };
+
   // Each is given to the kernel in one write.
   using Pieces = std::deque<std::string>;
 
@@ -60,7 +66,7 @@ class Streams {
   Sink* gathered_for_ = nullptr;
   Position first_gathered_ = 0;
   Pieces gathered_;
-  std::map<Key, Fd> unsaved_;          // files of the share, or of NFS and its like
+  std::map<Key, Unsaved> unsaved_;     // files of the share, or of NFS and its like
   std::set<const Sink*> appended_to_;  // by changes to the share, since the last flush()
   bool is_awaited_by_share_ = false;
   std::atomic<bool> is_saving_ = false;

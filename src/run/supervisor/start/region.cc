@@ -31,17 +31,11 @@ void abandon_job_if_failed() {
 // True if it has found any that were not among the `killed`.
 bool kill_children_of(pid_t parent, std::set<pid_t>& killed) {
   bool has_found = false;
-  const std::string tasks = "/proc/" + std::to_string(parent) + "/task/";
-  const auto threads = list_folder(tasks);
-  for (const std::string& thread : threads ? *threads : std::vector<std::string>()) {
-    const Result<std::string> text = read_file(tasks + thread + "/children");
-    std::istringstream children(text ? *text : "");
-    for (pid_t child = 0; children >> child;) {
-      // One that we may not kill, such as sudo's, could fork for ever.
-      if (::kill(child, SIGKILL) < 0) continue;
-      has_found |= killed.insert(child).second;
-      has_found |= kill_children_of(child, killed);
-    }
+  for (const pid_t child : children_of(parent)) {
+    // One that we may not kill, such as sudo's, could fork for ever.
+    if (::kill(child, SIGKILL) < 0) continue;
+    has_found |= killed.insert(child).second;
+    has_found |= kill_children_of(child, killed);
   }
   return has_found;
 }
@@ -54,6 +48,18 @@ void kill_descendants() {
 }
 
 }  // namespace
+
+std::vector<pid_t> children_of(pid_t parent) {
+  std::vector<pid_t> all;
+  const std::string tasks = "/proc/" + std::to_string(parent) + "/task/";
+  const auto threads = list_folder(tasks);
+  for (const std::string& thread : threads ? *threads : std::vector<std::string>()) {
+    const Result<std::string> text = read_file(tasks + thread + "/children");
+    std::istringstream children(text ? *text : "");
+    for (pid_t child = 0; children >> child;) all.push_back(child);
+  }
+  return all;
+}
 
 static bool has_job_memory = false;
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/fd.h"
 #include "run/state/job.h"
@@ -52,5 +53,8 @@ void for_each_record(Record& after, const Record& last, auto visit) NO_LOCK_ANAL
     if (!record->undone) visit(*record);
   }
 }
+
+// As the kernel knows them.
+std::vector<pid_t> children_of(pid_t parent);
 
 }  // namespace ahead::run

@@ -1,0 +1,125 @@
+#include "run/supervisor/output/share_output.h"
+
+#include <fcntl.h>
+
+#include <cstring>
+#include <thread>
+
+#include "base/log.h"
+#include "run/supervisor/start/region.h"
+#include "wire/protocol/by_inode.h"
+
+namespace ahead::run {
+namespace {
+
+std::string path_of(Ino file) {
+  return concat(job().settings.mount.text(), "/", kByInodeFolder, "/", uint64_t(file));
+}
+
+bool appends(const Fd& file) { return ::fcntl(file.get(), F_GETFL) & O_APPEND; }
+
+long write_all_at(const Fd& file, std::string_view bytes, long offset) {
+  for (size_t done = 0; done < bytes.size();) {
+    const long written =
+        sys(SYS_pwrite64, file.get(), bytes.data() + done, bytes.size() - done, offset + done);
+    if (written < 0) return written;
+    done += written;
+  }
+  return 0;
+}
+
+// The supervisor's main thread ends the job if it cannot go on under the next daemon.
+void await_mount_and_servers(Ino file) {
+  for (;;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    if (job().daemon.is_away) continue;
+    struct statx status;
+    const long result = sys(SYS_statx, AT_FDCWD, path_of(file).c_str(), AT_STATX_FORCE_SYNC,
+                            STATX_BASIC_STATS, &status);
+    if (result != -EIO && !is_daemons_end(result)) return;
+  }
+}
+
+[[noreturn]] void give_up(long failure) {
+  abandon_job(concat("cannot save the job's output: ", std::strerror(static_cast<int>(-failure))));
+}
+
+}  // namespace
+
+void ShareOutput::write(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const long result =
+        is_on_former_mount(description_.get()) ? write_to_stand_in(bytes) : write_itself(bytes);
+    if (result < 0) recover(result);
+  }
+}
+
+void ShareOutput::save() {
+  if (unsaved_.empty()) return;
+  if (const long saved = sys(SYS_fsync, (stand_in_ ? stand_in_ : description_).get()); saved < 0)
+    recover(saved);
+}
+
+long ShareOutput::write_itself(std::string_view& rest) {
+  const int fd = description_.get();
+  const bool is_append = appends(description_);
+  const auto offset = [&] { return is_append ? 0 : sys(SYS_lseek, fd, 0, SEEK_CUR); };
+  const long from = offset();
+  const long written = sys(SYS_write, fd, rest.data(), rest.size());
+  if (written < 0 && is_append && written != -ENOTCONN) give_up(written);  // it may have been saved
+  if (written < 0) return written;
+  unsaved_.push_back({from, offset(), std::string(rest.substr(0, written))});
+  rest.remove_prefix(written);
+  return 0;
+}
+
+long ShareOutput::write_to_stand_in(std::string_view& rest) {
+  if (!stand_in_ && !unsaved_.empty()) return -ENOTCONN;
+  if (const long opened = stand_in_ ? 0 : open_stand_in(); opened < 0) return opened;
+  const bool is_append = appends(description_);
+  ::fcntl(stand_in_.get(), F_SETFL, is_append ? O_APPEND : 0);
+  const long end = sys(SYS_lseek, description_.get(), rest.size(), SEEK_CUR);
+  if (end < 0) return end;
+  const long start = end - std::ssize(rest);
+  unsaved_.push_back({is_append ? 0 : start, is_append ? 0 : end, std::string(rest)});
+  return write_all_at(stand_in_, std::exchange(rest, {}), start);
+}
+
+long ShareOutput::open_stand_in() {
+  stand_in_ = Fd();
+  const long opened = sys(SYS_open, path_of(file_).c_str(), O_WRONLY | O_CLOEXEC);
+  if (opened >= 0) stand_in_ = Fd(static_cast<int>(opened));
+  return std::min(opened, 0L);
+}
+
+// Where its place is not known, it can only be looked for: the next daemon sends what it can.
+long ShareOutput::restore(const Written& written) {
+  const long room = written.to - written.from, size = std::ssize(written.bytes);
+  if (room == size) return write_all_at(stand_in_, written.bytes, written.from);
+  constexpr long kFurthestSearch = 64 * kMiB;
+  std::string found(std::clamp(room, 0L, size + kFurthestSearch), '\0');
+  const Result<Fd> file = open_file(path_of(file_), O_RDONLY);
+  if (!file) return -file.error().code;
+  const long got = sys(SYS_pread64, file->get(), found.data(), found.size(), written.from);
+  if (got < 0) return got;
+  if (!::memmem(found.data(), got, written.bytes.data(), size)) give_up(-EIO);
+  return 0;
+}
+
+long ShareOutput::restore_all() {
+  long result = open_stand_in();
+  for (const Written& written : unsaved_) result = result ?: restore(written);
+  result = result ?: sys(SYS_fsync, stand_in_.get());
+  stand_in_ = Fd();
+  return result;
+}
+
+void ShareOutput::recover(long failure) {
+  for (; failure < 0; failure = restore_all()) {
+    if (!retries_.allow(failure)) give_up(failure);
+    await_mount_and_servers(file_);
+  }
+  unsaved_.clear();
+}
+
+}  // namespace ahead::run

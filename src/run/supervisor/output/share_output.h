@@ -1,0 +1,48 @@
+// Writes held output to an inherited file of the share, and outlasts the daemon's end.
+//
+// The mount saves in the background, so what it has taken is kept here, with its place, until it is
+// saved. If the mount dies first, all of that is written again through a stand-in: see
+// run/runtime/syscalls/inherited_calls.h. Each call ends the job if it cannot do its work.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+#include "run/state/mount_errors.h"
+
+namespace ahead::run {
+
+class ShareOutput {
+ public:
+  ShareOutput(const Fd& description, Ino file) : description_(description), file_(file) {}
+
+  void write(std::string_view bytes);
+  // Waits until the servers have it all.
+  void save();
+
+ private:
+  // It lies within these offsets. They are further apart than its size if somebody else has used
+  // the description at the same moment, and both 0 for an append.
+  struct Written {
+    long from, to;
+    std::string bytes;
+  };
+
+  // These give 0 or a negative errno. The first two take from `rest` what needs no second try.
+  long write_itself(std::string_view& rest);
+  long write_to_stand_in(std::string_view& rest);
+  long open_stand_in();
+  long restore(const Written& written);
+  long restore_all();
+
+  void recover(long failure);
+
+  const Fd& description_;
+  Fd stand_in_;  // if there is one, it has taken all that is unsaved
+  Ino file_;
+  std::vector<Written> unsaved_;
+  MountRetries retries_{false};
+};
+
+}  // namespace ahead::run
