@@ -45,11 +45,40 @@ while time.time() < end: os.ftruncate(file, 0), os.ftruncate(file, 1 << 18), tim
 
 
 @pytest.mark.parametrize("call", ["writev", "write_local", "write_pipe", "read", "readv", "read_hole", "read_pipe",
-                                  "stat", "path", "getcwd", pytest.param("poll", marks=pytest.mark.known_bug("lead2", race=True))])
+                                  "stat", "path", "getcwd", "poll", "getdents", "parts"])
 def test_a_buffer_that_goes_during_any_transfer_gives_efault(lab, call):
-    """The same for the other ways in which bytes are moved. An array that is used in place still gives SIGSEGV."""
+    """The same for the other ways in which bytes are moved."""
     local(f"gcc -O1 -pthread {PROGRAMS}/vanishing_buffer.c -o program; truncate -s 256K source", lab.scratch)
     assert lab.client("client").run(f"{lab.scratch}/program protect {lab.scratch}/source {call}", timeout=200).output == "ok\n"
+
+
+SOCKETS = "[end.detach() for end in socket.socketpair()]"
+
+
+@pytest.mark.parametrize("ends, call", [
+    ("os.pipe()", "poll(place, 1, -1)"), ("os.pipe()", "select(64, place, None, None, None)"),
+    ("os.pipe()", "epoll_wait(epoll.fileno(), place, 1, -1)"), ("[os.eventfd(0)] * 2", "read(reader, place, 8)"),
+    ("os.openpty()", "read(reader, place, 8)"),
+    (SOCKETS, "recvmsg(reader, place, 0)"),
+    pytest.param(SOCKETS, "sendmmsg(reader, place, 1, 0)", marks=pytest.mark.known_bug("lead2")),
+], ids=["poll", "select", "epoll", "eventfd", "terminal", "recvmsg", "sendmmsg"])
+def test_memory_that_goes_while_a_call_sleeps_gives_efault(lab, ends, call):
+    script = python(f"""import ctypes, mmap, os, select, socket, struct, threading
+libc, page, (reader, writer) = ctypes.CDLL(None, use_errno=True), mmap.mmap(-1, 4096, mmap.MAP_PRIVATE), {ends}
+place, name = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(page))), "{call}".split("(")[0]
+if name == "poll": page.write(struct.pack("ih", reader, select.POLLIN))
+if name == "select": page.write(struct.pack("Q", 1 << reader))
+if name == "epoll_wait": (epoll := select.epoll()).register(reader, select.EPOLLIN)
+steady = ctypes.c_uint64()
+if "msg" in name: page.write(struct.pack("10Q", 0, 0, place.value + 64, 1, 0, 0, 0, 0, ctypes.addressof(steady), 8))
+while name == "sendmmsg" and libc.send(reader, place, 4096, socket.MSG_DONTWAIT) > 0: pass
+(thread := threading.Thread(target=lambda: print(libc.{call}, ctypes.get_errno()))).start()
+print("ready", flush=True), input(), libc.mprotect(place, 4096, 0), os.write(writer, bytes([10] * 8))
+name == "sendmmsg" and os.read(writer, 1 << 22), thread.join()""")
+    job = lab.client("client").start("exec " + script, stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    await_rest(job), job.tell()
+    assert job.finish().output.endswith("-1 14\n")
 
 
 @pytest.mark.parametrize("sender", ["os.kill(os.getpid(), signal.SIGUSR1)",

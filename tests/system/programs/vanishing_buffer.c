@@ -17,7 +17,7 @@
 enum { kBytes = 1 << 18, kPipeBytes = 1 << 16 };
 static char *buffer, steady[kBytes];
 static atomic_int done;
-static int copy, local, hole, ends[2];
+static int copy, local, hole, folder, ends[2];
 
 static void* protect_again_and_again(void* unused) {
   while (!done) mprotect(buffer, kBytes, PROT_NONE), mprotect(buffer, kBytes, PROT_READ | PROT_WRITE), usleep(50);
@@ -40,7 +40,9 @@ static long make(const char* call) {
     if (strcmp(call, "stat") == 0) stat("copy", (struct stat*)buffer);
     if (strcmp(call, "path") == 0 && again < 100) stat(buffer, &status), access(buffer, F_OK), close(open(buffer, O_RDONLY | O_CREAT, 0644));
     if (strcmp(call, "getcwd") == 0 && again < 100) syscall(SYS_getcwd, buffer, kBytes);
-    if (strcmp(call, "poll") == 0 && again < 100) poll((struct pollfd*)buffer, 512, 0);
+    if (strcmp(call, "poll") == 0 && again < 3) poll((struct pollfd*)buffer, 512, 0);
+    if (strcmp(call, "getdents") == 0 && again < 20) lseek(folder, 0, SEEK_SET), syscall(SYS_getdents64, folder, buffer, 4096);
+    if (strcmp(call, "parts") == 0 && again < 20) pwritev(copy, (struct iovec*)buffer, 1024, 0);
   }
   return 0;
 }
@@ -51,7 +53,7 @@ int main(int count, char** words) {
   const char* call = count > 3 ? words[3] : "write";
   const int access = PROT_READ | (strncmp(call, "write", 5) == 0 ? 0 : PROT_WRITE);
   copy = open("copy", O_RDWR | O_CREAT, 0644), local = open(words[2], O_RDWR), hole = open("hole", O_RDWR | O_CREAT, 0644);
-  ftruncate(hole, kBytes), pipe2(ends, O_NONBLOCK);
+  ftruncate(hole, kBytes), pipe2(ends, O_NONBLOCK), folder = open(".", O_RDONLY);
   // With "truncate" there is one thread, and somebody else keeps truncating and refilling the local file.
   buffer = mmap(0, kBytes, access, protects ? MAP_PRIVATE | MAP_ANONYMOUS : MAP_SHARED, protects ? -1 : open(words[2], O_RDONLY), 0);
   if (strcmp(call, "path") == 0) strcpy(buffer, "copy");

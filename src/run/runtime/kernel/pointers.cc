@@ -82,6 +82,10 @@ long give_bytes(void* place, const void* bytes, size_t size) {
   return writable_bytes(place, size) == size ? (memcpy(place, bytes, size), 0) : -EFAULT;
 }
 
+long take_bytes(void* copy, const void* place, size_t size) {
+  return copy_steadily(copy, place, {static_cast<const char*>(place), size}) ? 0 : -EFAULT;
+}
+
 std::optional<std::string_view> steady_text(const char* text, Path& room) {
   constexpr size_t kMostAtOnce = 256;
   if (!program().is_threaded() || is_our_own(as_word(text))) return readable_text(text);

@@ -27,6 +27,7 @@ bool writable(T* items, size_t count = 1) {
 
 // 0 or -EFAULT, also if another thread takes the memory away meanwhile.
 long give_bytes(void* place, const void* bytes, size_t size);
+long take_bytes(void* copy, const void* place, size_t size);
 
 template <class T>
 long give(T* place, const T& value) {

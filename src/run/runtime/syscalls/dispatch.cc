@@ -8,6 +8,7 @@
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/arguments.h"
+#include "run/runtime/syscalls/copied_arguments.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/inner_account.h"
 #include "run/runtime/syscalls/mutexes.h"
@@ -89,7 +90,8 @@ long follow_rule(const SyscallArgs& call) {
     redeliver_signals(std::ranges::count(kForks, call.number) > 0 ? kKeySignals : 0);
     if (process().awaiting_redelivery != kept) return kRestart;
   }
-  const long result = apply_rule(call);
+  const long result =
+      program().is_threaded() ? call_with_copies(call, apply_rule) : apply_rule(call);
   if (must_walk_again(result)) return kRestart;
   return result == -ESRCH ? answer_for_zombie(call) : result;
 }

@@ -166,7 +166,9 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
   for (size_t i = 1; i < count && filled < events.size(); i++) {
     Interest* found = fds[i].revents ? find_interest(set, fds[i].fd) : nullptr;
     if (!found) continue;
-    events[filled++] = {static_cast<uint16_t>(fds[i].revents), {.u64 = found->data}};
+    const epoll_event event{static_cast<uint16_t>(fds[i].revents), {.u64 = found->data}};
+    if (give(&events[filled], event) < 0) return static_cast<long>(filled) ?: -EFAULT;
+    filled++;
     found->reported = edges[i].now;
     // To the back, so that each gets its turn.
     std::rotate(found, found + 1, interests().data() + interests().size());

@@ -92,7 +92,7 @@ long read_count(int fd, std::span<char> bytes) {
     pipe.peek(bytes_of(unread));
     pipe.consume(actor(), end, unread.size_bytes());
     const uint64_t sum = sum_of(unread);
-    return memcpy(bytes.data(), &sum, sizeof sum), sizeof sum;
+    return give_bytes(bytes.data(), &sum, sizeof sum) ?: long{sizeof sum};
   });
 }
 

@@ -444,7 +444,8 @@ long read_signals(int fd, std::span<char> room) {
         take_signal(&wanted, &info, blocks && count == 0 ? nullptr : &at_once, true);
     if (signal < 0 && count == 0) return signal == -EINTR && thread().restarts ? kRestart : signal;
     if (signal < 0) break;
-    records[count++] = to_record(info);
+    if (give(&records[count], to_record(info)) < 0) break;
+    count++;
   }
   return count > 0 ? static_cast<long>(count * sizeof(signalfd_siginfo)) : -EFAULT;
 }

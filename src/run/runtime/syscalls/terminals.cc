@@ -404,14 +404,18 @@ long open_own_terminal(Target& target, int flags) {
   return adopt_slave(real, opened, flags | kLargeFile | (device == kControlling ? O_NOCTTY : 0));
 }
 
-long read_terminal(int fd, std::span<char> bytes) {
-  bytes = bytes.first(writable_bytes(bytes.data(), std::min(bytes.size(), Terminal::kOutputBytes)));
-  if (bytes.empty()) return -EFAULT;
-  return with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
+long read_terminal(int fd, std::span<char> theirs) {
+  const size_t size =
+      writable_bytes(theirs.data(), std::min(theirs.size(), Terminal::kOutputBytes));
+  if (size == 0) return -EFAULT;
+  // The keystrokes are read into the other end.
+  const std::span<char> bytes = scratch<char>(Thread::kScratchBytes).last(size);
+  const long got = with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(observe_terminal(pipe));
     return &pipe == pipe.terminal->input ? read_input(fd, pipe, end, bytes)
                                          : read_output(fd, pipe, end, bytes);
   });
+  return got > 0 ? give_bytes(theirs.data(), bytes.data(), got) ?: got : got;
 }
 
 long write_terminal(int fd, std::span<const char> bytes) {

@@ -290,22 +290,26 @@ long list_local_folder(int fd, bool afresh, std::span<const FolderEntry>& entrie
 
 // An offset cannot tell apart names that have the same cookie, so they are returned together or
 // not at all, and only the last of them moves the offset on.
-long copy_entries(std::span<const FolderEntry> entries, std::span<char> buffer, uint64_t& offset) {
-  UserBuffer room(buffer);
+long copy_entries(std::span<const FolderEntry> entries, std::span<char> theirs, uint64_t& offset) {
+  UserBuffer room(theirs);
+  const std::span<char> buffer = scratch<char>(std::min(theirs.size(), Thread::kScratchBytes));
+  const uint64_t first = offset;
   size_t used = 0, good = 0;
   auto next = std::ranges::upper_bound(entries, offset, {}, &FolderEntry::cookie);
   while (next != entries.end()) {
     size_t needed = used;
     auto end = next;
     for (; end != entries.end() && end->cookie == next->cookie; ++end) needed += size_of(*end);
-    if (needed > buffer.size()) return used > 0 ? static_cast<long>(used) : -EINVAL;
+    if (needed > buffer.size() && used == 0) return -EINVAL;
     // The program's memory is tried a page at a time.
     if (needed > good) good = std::max(room.fit(needed + kPage), 0L);
-    if (needed > good) return used > 0 ? static_cast<long>(used) : -EFAULT;
+    if (needed > good && used == 0) return -EFAULT;
+    if (needed > std::min(good, buffer.size())) break;
     for (; next != end; used += size_of(*next++)) {
       if (next + 1 == end) offset = end == entries.end() ? kLastCookie : next->cookie;
       const std::string_view name = next->listed->name();
       auto* entry = reinterpret_cast<dirent64*>(buffer.data() + used);
+      memset(entry, 0, size_of(*next));
       entry->d_ino = static_cast<uint64_t>(next->listed->ino);
       entry->d_off = static_cast<off_t>(offset);
       entry->d_reclen = size_of(*next);
@@ -313,6 +317,7 @@ long copy_entries(std::span<const FolderEntry> entries, std::span<char> buffer, 
       buffer[used + kNameAt + name.copy(&buffer[used + kNameAt], name.size())] = '\0';
     }
   }
+  if (give_bytes(theirs.data(), buffer.data(), used) < 0) return offset = first, -EFAULT;
   return static_cast<long>(used);
 }
 
