@@ -11,16 +11,11 @@ from harness.stale import PAUSE, Stale
 CRASHES = "__attribute__((noinline)) int culprit(int* p) { return *p; }\nint main() { return culprit(0); }"
 
 
-@pytest.mark.known_bug("user11", controls=["control", "control_waiting"])
 @pytest.mark.parametrize(
     "mode, flags", [("711", ()), ("755", ()), ("711", ("--wait",))], ids=["unlistable", "control", "control_waiting"]
 )
 def test_a_tool_in_a_folder_that_cannot_be_listed_finds_its_libraries(lab, mode, flags):
-    """P1, P104, P139, P89.
-
-    A tool whose folder has mode 0711 or 0751 runs on the plain mount. In a job it does not start: "error while loading shared
-    libraries". Its /proc/self/exe, and so $ORIGIN, is MOUNT/.ahead-inodes/NUMBER, because the job finds a program's name by
-    listing its folder (run/runtime/vfs/listing.cc:197), and falls back to the number on EACCES (syscalls/status.cc:107)."""
+    """P1, P104, P139, P89. $ORIGIN comes from /proc/self/exe."""
     admin, engineer = lab.client("admin", user="0:0"), lab.client("engineer", user="1000:1000")
     admin.plain(f"""mkdir -p tool/bin tool/lib; cd tool
         echo 'int version() {{ return 0; }}' | gcc -shared -fPIC -xc - -o lib/libtool.so
@@ -30,35 +25,44 @@ def test_a_tool_in_a_folder_that_cannot_be_listed_finds_its_libraries(lab, mode,
     engineer.run("tool/bin/tool", *flags)
 
 
-@pytest.mark.known_bug("user11", controls=["control"])
 @pytest.mark.parametrize(
     "name, change",
     [("/proc/self/exe", "touch bin/unrelated"), ("/proc/self/cwd", "touch bin/unrelated")],
     ids=["own_name", "control"],
 )
 def test_a_program_that_asks_its_name_is_not_rolled_back_by_a_new_file_beside_it(lab, name, change):
-    """P5. The same listing is a guess about every name in the program's folder. So a simulator that has asked for its own path,
-    as ld.so does for $ORIGIN, goes back when another machine adds any file there."""
+    """P5. To find the name by a listing would be a guess about every name in the program's folder."""
     lab.client("builder").plain("mkdir bin; cp /bin/readlink bin")
     stale = Stale(lab, f"ls bin >/dev/null; bin/readlink {name} >/dev/null; {PAUSE}; bin/readlink {name}", change=change)
     stale.office.link("--heal")
     assert stale.job.finish().stats["wrong_guesses"] == 0
 
 
-@pytest.mark.known_bug("user10", controls=["control"])
 @job_or_waiting
 def test_a_file_with_two_names_in_a_folder_is_known_by_the_one_that_was_used(lab, flags):
-    """P139, P1; differences.md: "A process sees its own exe, cwd and fd links truly".
-
-    /proc/self/exe and /proc/self/fd/N give whichever hard link comes first in the folder. So a program that is installed under
-    several names, and asks which it was started by, acts as the wrong tool. The job keeps only the inode and its folder, and
-    searches for a name (append_path_of)."""
+    """P139, P1. A program that is installed under several names may ask which it was started by."""
     office = lab.client("office")
     office.plain("cp /bin/readlink compile; ln compile simulate")
     output = office.run(
         "for name in compile simulate; do ./$name /proc/self/exe; readlink /proc/self/fd/0 <$name; done", *flags
     ).output
     assert [Path(line).name for line in output.split()] == ["compile", "compile", "simulate", "simulate"]
+
+
+@pytest.mark.parametrize("mode", ["700", "300"], ids=["listable", "unlistable"])
+@pytest.mark.parametrize("script", [
+    "exec 3<one 4<two 5>new; readlink /proc/self/fd/[345] /proc/$$/fd/[345]; :",
+    "exec 3<one 4<two 5>new; mv one a; mv two b; mv a c; mv new d; readlink /proc/self/fd/[345]",
+    "./two -c 'readlink /proc/$$/exe; exec /proc/self/exe -c \"readlink /proc/$$/exe; :\"'",
+    "./two -c 'rm two; readlink /proc/$$/exe; rm one; readlink /proc/$$/exe; :'",
+    "exec 3<one; rm one; readlink /proc/self/fd/3 | grep -c two || :",
+], ids=["opened", "renamed", "started_again", "program_removed", "file_removed"])
+def test_proc_follows_the_name_that_was_used(lab, mode, script):
+    engineer = lab.client("engineer", user="1000:1000")
+    lab.client("admin", user="0:0").plain("chmod 777 .")
+    script = f"mkdir place; cd place; cp /bin/dash one; ln one two; chmod {mode} .; {script}"
+    expected = local(script, lab.scratch).output.replace(str(lab.scratch), str(engineer.mount))
+    assert engineer.run(script).output == expected
 
 
 def build(client, source, options="", name="program", compiler="gcc -xc"):

@@ -17,6 +17,7 @@
 #include "run/state/share_mounts.h"
 #include "run/state/signals.h"
 #include "run/state/statistics.h"
+#include "run/state/unlisted_names.h"
 #include "run/state/writer_stamp.h"
 #include "run/state/zygote.h"
 
@@ -32,9 +33,10 @@ struct RunningProgram {
   FileId id;
   // Set if the process may have only a copy of the file, whose number a new one can then take.
   std::optional<Time> born;
-  // For other processes' looks at /proc/PID/exe. A file of the share has these three.
+  // For other processes' looks at /proc/PID/exe. A file of the share has these four.
   Ino ino{}, folder{};
   ShareMount::Id mount{};
+  UsedName name;
   bool is_inherited = false;  // from its parent: it has not called execve
 };
 

@@ -1,6 +1,7 @@
 // The names by which the job has come to folders of the share whose parents the user may not list.
 // getcwd has no other way to find those. They are only hints, which it checks, so a rollback leaves
 // them alone. None is ever replaced, since its successor may have come of a wrong guess.
+// It also has some names of files, under their UsedName::key: see runtime/vfs/file_names.h.
 //
 // Job::last_folder_names is another such table. Nothing can check those, so a rollback marks them.
 #pragma once
@@ -11,6 +12,14 @@
 namespace ahead::run {
 
 struct Process;
+
+// Which of its names a file of the share was opened by.
+struct UsedName {
+  bool operator==(const UsedName&) const = default;
+
+  Key key = 0;         // of the file's inode and that name; 0 if it had none
+  uint32_t links = 0;  // how many the file had then
+};
 
 class UnlistedNames {
  public:

@@ -73,7 +73,8 @@ struct Descriptor {
   FileId id;               // local or inherited
   Position logged_at = 0;  // the anchor of the last look at a local file: see run/state/looks.h
   Ino ino{};
-  Ino folder{};              // where it was found
+  Ino folder{};  // where it was found
+  UsedName name;
   uint32_t snapshot_id = 0;  // see vfs/snapshots.h
   ValidatedVersion validated;
   Time validated_until = 0;  // for reads, from the first on

@@ -21,9 +21,13 @@ struct SignalAction {
 
 // A file of the share, and a folder in which to look for its name.
 struct SharedFile {
+  // Of a Descriptor or a RunningProgram.
+  static SharedFile of(const auto& one) { return {one.ino, one.folder, one.mount, one.name}; }
+
   Ino ino{};
   Ino folder{};
   ShareMount::Id mount{};
+  UsedName name;
 };
 
 // From timer_create.
@@ -193,7 +197,7 @@ struct Program : SpawnInheritedState {
 
   // The rest is large, and touched sparsely.
   Path cwd_path;         // in the share; a hint until it is checked
-  Path executable_path;  // on local disk
+  Path executable_path;  // of a file of the share, by its inode
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
   ProcText proc_texts[4];  // the last few to be generated

@@ -14,6 +14,7 @@
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/pass.h"
+#include "run/runtime/vfs/file_names.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/running_programs.h"
 #include "run/state/handoff.h"
@@ -57,7 +58,8 @@ long open_at_borrowed_number(const Target& target) {
     return install(placeholder, {.kind = Descriptor::Kind::share,
                                  .mount = target.mount,
                                  .ino = target.inode.ino,
-                                 .folder = target.folder});
+                                 .folder = target.folder,
+                                 .name = note_opened(target).name});
   }
   OwnedFd file(open_own([&] { return sys(SYS_openat, target.base, target.path, O_RDONLY); }));
   struct stat status;
@@ -139,8 +141,7 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
   const SharedFile old_file = mine.executable;
   Path old_path;
   old_path.assign(mine.executable_path.text());
-  mine.executable =
-      target.in_share ? SharedFile{target.inode.ino, target.folder, target.mount} : SharedFile{};
+  mine.executable = target.in_share ? note_started(target) : SharedFile{};
   if (target.in_share) set_path_by_inode(mine.executable_path, target.inode.ino);
   if (!target.in_share) absolute_local_path(target.base, target.path, mine.executable_path);
   launch.signal_mask = apparent_mask();

@@ -7,6 +7,7 @@
 #include "run/runtime/syscalls/change.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/facts.h"
+#include "run/runtime/vfs/file_names.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/protections.h"
@@ -92,7 +93,8 @@ void note_named(Ino ino) {
 
 // Somebody may be working in it, or below it.
 long note_move(const Target& moved, const Target& to) {
-  if (!moved.in_share || !moved.is_folder()) return 0;
+  if (!moved.in_share) return 0;
+  if (!moved.is_folder()) return note_renaming(moved, to), 0;
   Inode parent;
   AHEAD_PASS(read_unguessed(to.folder, parent));
   if (!job().settings.user.may(R_OK, parent)) note_unlisted_name(moved.inode.ino, to.name);

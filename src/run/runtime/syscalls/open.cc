@@ -10,6 +10,7 @@
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/terminals.h"
+#include "run/runtime/vfs/file_names.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/other_processes.h"
@@ -54,6 +55,7 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
                                .own = {.flags = flags & ~kOnlyForOpen},
                                .ino = file.ino,
                                .folder = file.folder,
+                               .name = file.name,
                                .snapshot_id = snapshot_id});
 }
 
@@ -100,8 +102,7 @@ long create_on_mount(OwnedFd& placeholder, Target& target, int flags, mode_t mod
   AHEAD_PASS(made.get());
   struct stat status;
   AHEAD_PASS(stat_without_asking(static_cast<int>(made.get()), status));
-  return install_shared(placeholder, {Ino{status.st_ino}, target.folder, target.mount}, false,
-                        flags);
+  return install_shared(placeholder, note_created(target, Ino{status.st_ino}), false, flags);
 }
 
 long create_shared(Target& target, int flags, mode_t mode) {
@@ -123,7 +124,10 @@ long create_shared(Target& target, int flags, mode_t mode) {
     const JobLock lock;
     job().journal.scratch_file = create.ino;
   }
-  return install_shared(placeholder, {create.ino, create.folder, target.mount}, false, flags);
+  return install_shared(placeholder,
+                        is_unnamed(flags) ? SharedFile{create.ino, create.folder, target.mount}
+                                          : note_created(target, create.ino),
+                        false, flags);
 }
 
 // The job's earlier writes to such a file are the mount's, and must come first.
@@ -156,7 +160,7 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   AHEAD_PASS(job().overlay.is_paged(inode.ino) || holds_local_locks()
                  ? truncate_through_mount(inode.ino)
                  : mutate(truncate, true));
-  return install_shared(placeholder, {inode.ino, target.folder, target.mount}, false, flags);
+  return install_shared(placeholder, note_opened(target), false, flags);
 }
 
 // Whether a duplicate will do for /dev/stdout or its like, which could not be opened a second time
@@ -222,8 +226,7 @@ Kind kind_of(const struct stat& status) {
 
 long open_shared(const Target& target, int flags) {
   OwnedFd placeholder(make_placeholder(flags));
-  return install_shared(placeholder, {target.inode.ino, target.folder, target.mount},
-                        target.inode.is_folder(), flags);
+  return install_shared(placeholder, note_opened(target), target.inode.is_folder(), flags);
 }
 
 long sys_openat(int base, const char* path, int flags, mode_t mode) {

@@ -12,6 +12,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/cwd.h"
+#include "run/runtime/vfs/file_names.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
@@ -108,13 +109,6 @@ long add_kernels_extras(const Target& target, unsigned mask, struct statx& statu
   return 0;
 }
 
-long path_of(SharedFile file, Path& path) {
-  const long result = append_path_of(file, path);
-  if (result != -ENOENT && result != -EACCES) return result;
-  set_path_by_inode(path, file.ino);
-  return 0;
-}
-
 // To be told where an open local file or folder lies is a look at that path.
 [[gnu::noinline]] long note_look_at_place(const Path& path) {
   if (is_committed()) return 0;
@@ -147,7 +141,7 @@ long read_own_link(const Target& link, Path& text) {
   if (link.own_link == Target::OwnLink::cwd) return read_cwd_link(text);
   if (link.own_link == Target::OwnLink::descriptor) {
     const Descriptor& file = descriptor(link.fd);
-    if (file.ino != Ino::none) return path_of({file.ino, file.folder, file.mount}, text);
+    if (file.ino != Ino::none) return path_of(SharedFile::of(file), text);
     AHEAD_PASS(link_text_of_local(link.fd, text));
     return file.kind == Descriptor::Kind::local ? note_look_at_place(text) : 0;
   }
@@ -164,7 +158,7 @@ long read_own_link(const Target& link, Path& text) {
     return text.assign(program().executable_path.text()), 0;
   }
   AHEAD_PASS(depend_on_process(link.proc.pid, link.proc.real_pid));
-  return path_of({runs->ino, runs->folder, runs->mount}, text);
+  return path_of(SharedFile::of(*runs), text);
 }
 
 [[gnu::noinline]] long read_link(const Target& link, std::span<char> buffer) {

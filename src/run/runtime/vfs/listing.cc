@@ -332,9 +332,7 @@ long append_path_of(SharedFile file, Path& path) {
   AHEAD_PASS(read_unguessed(file.ino, inode));
   if (inode.is_folder() || file.ino == root_of(file.mount))
     return append_path_of_folder(file.ino, file.mount, path, 0);
-  if (file.folder == Ino::none) return -ENOENT;
-  AHEAD_PASS(append_path_of_folder(file.folder, file.mount, path, 0));
-  return append_name_of(file, path);
+  return -ENOENT;
 }
 
 }  // namespace ahead::run

@@ -23,7 +23,8 @@ long list_local_folder(int fd, bool afresh, std::span<const FolderEntry>& entrie
 // Fills a buffer for getdents64 with the entries after `offset`, and moves that on.
 long copy_entries(std::span<const FolderEntry> entries, std::span<char> buffer, uint64_t& offset);
 
-// Appends the absolute path of a file, found by reading the folders above it.
+// Appends the absolute path of a folder, or of a mount's root, found by reading the folders above
+// it.
 long append_path_of(SharedFile file, Path& path);
 // For append_path_of(): the folder has this name, or may get it, in a parent that cannot be listed.
 void note_unlisted_name(Ino folder, std::string_view name);

@@ -137,7 +137,7 @@ long find_descriptor_of(const ProcName& owner, int fd, Descriptor& entry) {
 long find_file_of(const ProcName& owner, int fd, SharedFile& file) {
   Descriptor entry;
   AHEAD_PASS(find_descriptor_of(owner, fd, entry));
-  file = {entry.ino, entry.folder, entry.mount};
+  file = SharedFile::of(entry);
   return 0;
 }
 

@@ -24,7 +24,8 @@ struct Target {
   bool in_share = false;
   bool present = false;
   bool ends_in_slash = false;
-  std::string_view name;  // the last; empty if it was not reached by one
+  bool is_unlisted = false;  // its folder of the share may not be read
+  std::string_view name;     // the last; empty if it was not reached by one
 
   // In the share. The inode has been read, but nothing about it has been guessed.
   Ino folder{};
@@ -62,7 +63,7 @@ struct Target {
     self
   } own_link{};
 
-  SharedFile linked;
+  SharedFile linked;  // also if such a link has been followed
   ProcName proc;
 
   Path buffers[2];

@@ -69,6 +69,7 @@ RunningProgram identify_program(int fd) {
     runs.born = time_of_birth(fd, "", AT_EMPTY_PATH);
   const SharedFile& shared = program().executable;
   runs.ino = shared.ino, runs.folder = shared.folder, runs.mount = shared.mount;
+  runs.name = shared.name;
   return runs;
 }
 

@@ -167,6 +167,7 @@ long Walk::in_share() {
       return go_on({inner, rest_});
     const bool is_unlisted = recalled == Ino::none && !job().settings.user.may(R_OK, target_.inode);
     AHEAD_PASS(look_up(folder, name));
+    target_.is_unlisted = is_unlisted;
     if (is_unlisted && target_.present && target_.inode.is_folder() && target_.has_plain_name())
       note_unlisted_name(target_.inode.ino, name);
     if (target_.notes_folder_names) note_folder_name(target_);

@@ -89,6 +89,7 @@ long Walk::in_own_proc(std::string_view path) {
   } else if (name == "exe") {
     target_.in_share = target_.present = true;
     target_.folder = mine.executable.folder;
+    target_.linked = mine.executable;
     return read_unguessed(mine.executable.ino, target_.inode);
   } else if (descriptor(fd).kind == Descriptor::Kind::inherited &&
              job().settings.is_on_share(descriptor(fd).id)) {  // it is read through the mount
@@ -140,6 +141,7 @@ long Walk::at_shared_file(SharedFile file, std::string_view rest) {
   if (!rest.empty()) return folder_ = file.ino, go_on({".", rest});
   target_.in_share = target_.present = true;
   target_.folder = file.folder;
+  target_.linked = file;
   return read_unguessed(file.ino, target_.inode);
 }
 
@@ -148,7 +150,7 @@ long Walk::at_shared_file(SharedFile file, std::string_view rest) {
 [[gnu::noinline]] long Walk::at_program() {
   const std::optional<RunningProgram> runs = program_of(target_.proc.pid);
   if (!runs) return leave_to_kernel();
-  if (runs->ino != Ino::none) return at_shared_file({runs->ino, runs->folder, runs->mount}, {});
+  if (runs->ino != Ino::none) return at_shared_file(SharedFile::of(*runs), {});
   Path path;
   AHEAD_PASS(read_program_link(target_.proc, path));
   if (is_at(path.c_str(), runs->id)) return target_.proc = {}, go_on({path.text()});
