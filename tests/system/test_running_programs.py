@@ -67,8 +67,15 @@ def test_a_program_that_has_ended_on_a_wrong_guess_is_still_busy(lab):
     assert job.finish().output.endswith("busy\n")
 
 
-@pytest.mark.known_bug("jobs7")
-@pytest.mark.parametrize("case", ["an outsider writes", "it is open for writing"])
+@pytest.mark.parametrize("place", [".", "$TMPDIR"])
+def test_a_process_cannot_start_what_it_has_open_for_writing(lab, place):
+    script = f"""cd {place}; cp /bin/echo tool; echo '#!./tool' >script; chmod +x script
+        for open in tool script other; do ./script 3>>$open 2>&1 | grep -c busy || :; done"""
+    assert lab.client("client").run(script).output == "1\n1\n0\n"
+
+
+@pytest.mark.parametrize("case", [pytest.param("an outsider writes", marks=pytest.mark.known_bug("jobs7")),
+                                  "it is open for writing"])
 def test_the_kernel_knows_that_a_job_runs_a_program(lab, case):
     """Only an execve of the file itself makes the kernel refuse these."""
     attempt = {"an outsider writes": f"{START}; setpriv sh -c ': >>tool'", "it is open for writing": "exec 3>>tool; ./tool </dev/null"}[case]

@@ -214,7 +214,7 @@ long sys_execveat(int base, const char* path, const char* const* given,
   // A listed script, such as valgrind's, takes its interpreter out of the job.
   PlainKind plain = program().leaves_at_exec ? PlainKind::sandbox : PlainKind::none;
   for (const char* name = launch.name.c_str();; name = arguments.list()[0]) {
-    AHEAD_PASS(require_executable(target));
+    AHEAD_PASS(require_executable(target) ?: refuse_if_being_written(target));
     plain = std::max(plain, listed_kind_of(name, target));
     const long fd = open_program(target);
     // Only the kernel can load a program that may be run but not read.

@@ -106,4 +106,17 @@ long refuse_if_running(Target& file) {
   return (file.in_share ? require(W_OK, file) : require_local(W_OK, file, AT_EACCESS)) ?: -ETXTBSY;
 }
 
+long refuse_if_being_written(const Target& file) {
+  // The descriptor that memfd_create gives does not count.
+  if (!file.in_share && file.status.st_dev == job().reserves.memory_device) return 0;
+  const auto writes_it = [&](const Descriptor& open) {
+    const bool is_it =
+        file.in_share ? ino_on_share(open) == file.inode.ino : open.id == FileId::of(file.status);
+    return is_it && open.may_write();
+  };
+  return std::ranges::any_of(std::span(program().descriptors, program().descriptor_end), writes_it)
+             ? -ETXTBSY
+             : 0;
+}
+
 }  // namespace ahead::run

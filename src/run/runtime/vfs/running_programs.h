@@ -14,5 +14,7 @@ std::optional<RunningProgram> program_of(pid_t pid);
 
 // Before a file, which exists, is opened for writing or truncated. -ETXTBSY if the job runs it.
 long refuse_if_running(Target& file);
+// The reverse, before execve: -ETXTBSY if the caller itself has the file open for writing.
+long refuse_if_being_written(const Target& file);
 
 }  // namespace ahead::run
