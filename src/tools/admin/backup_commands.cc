@@ -73,6 +73,14 @@ class BackupSource {
       return Error{ENOENT, "/" + volume_.path + " is " + kVolumeIsLost +
                                "; if no backup has it, `ahead volume create --empty` gives it up"};
     }
+    const auto root = servers.ask(FetchXattrs{root_of(volume_.id)});
+    AHEAD_TRY(root);
+    if (awaits_restore(root->facts.inodes.at(0))) {
+      return Error{
+          EBUSY,
+          "/" + volume_.path +
+              " is half restored: run `ahead restore` again, or to give that up, `chmod` it"};
+    }
     const auto progress = sign_of_restore(servers);
     AHEAD_TRY(progress);
     if (!progress->empty())
@@ -112,7 +120,8 @@ class BackupSource {
   Status add_to(BackupMaker& maker) const {
     const auto servers = reach_as_administrator(arguments_, volume_.id);
     AHEAD_TRY(servers);
-    const Status added = maker.add_volume(**servers, in_slot(snapshot_.slot, root_of(volume_.id)));
+    Status added = maker.add_volume(**servers, in_slot(snapshot_.slot, root_of(volume_.id)));
+    if (added && !is_live()) added = check_snapshot_stands(**servers);
     if (added) return {};
     return Error{added.error().code, "/" + volume_.path + ": " + added.error().message};
   }
@@ -121,6 +130,14 @@ class BackupSource {
   BackupMark mark() const { return {root_of(volume_.id), snapshot_.mark()}; }
 
  private:
+  // It is read by its slot, which passes to a later one once it has been deleted.
+  Status check_snapshot_stands(client::DirectLink& servers) const {
+    const auto report = list_snapshots(servers);
+    AHEAD_TRY(report);
+    if (std::ranges::count(report->snapshots, snapshot_.id, &VolumeSnapshot::id) > 0) return {};
+    return Error{ESTALE, "the snapshot " + snapshot_.name + " has been deleted meanwhile"};
+  }
+
   // The path of the folder in which an unfinished restore keeps its records, or "".
   Result<std::string> sign_of_restore(client::DirectLink& servers) const {
     const Ino root = in_slot(snapshot_.slot, root_of(volume_.id));

@@ -80,6 +80,14 @@ class ShareRestore {
         if (*is_restored) AHEAD_TRY(name_volumes_in(volume));
       }
       if (volume.path.empty()) return filled.error();
+      if (id && has_several_ && filled.error().code == ENOTEMPTY) {
+        const auto is_kept = has_survived(*id, volume);
+        AHEAD_TRY(is_kept);
+        if (*is_kept) {
+          std::cerr << "/" << volume.path << " has survived, and is kept as it is.\n";
+          continue;
+        }
+      }
       const Error why{filled.error().code, "/" + volume.path + ": " + filled.error().message};
       // What users have done in the place of one volume must not hold up the others.
       const bool is_occupied = std::ranges::count(std::array{ENOTEMPTY, EEXIST, ENOTDIR}, why.code);
@@ -330,6 +338,19 @@ class ShareRestore {
     const auto link = reach_as_administrator(arguments_, id);
     AHEAD_TRY(link);
     return (*link)->welcome().root.mtime == saved->mtime;
+  }
+
+  // No read moves a root's time of access, so that tells when it was made.
+  Result<bool> has_survived(VolumeId id, const BackupVolume& volume) const {
+    const auto had_begun = has_begun(id, volume);
+    AHEAD_TRY(had_begun);
+    if (*had_begun || id != volume_of(volume.root)) return false;
+    const auto saved = root_in_backup(volume);
+    AHEAD_TRY(saved);
+    const auto link = reach_as_administrator(arguments_, id);
+    AHEAD_TRY(link);
+    const Inode& root = (*link)->welcome().root;
+    return root.atime == saved->atime && root.version >= saved->version;
   }
 
   Result<Inode> root_in_backup(const BackupVolume& volume) const {

@@ -18,6 +18,12 @@ Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
 // all.
 Result<uint64_t> restore_path(const Arguments& arguments, BackupChain& backup);
 
+// The mode with which a restore gives a lost volume its root. Its first batch there sets another.
+inline constexpr uint32_t kRootAwaitsRestore = S_IFDIR;
+inline bool awaits_restore(const Inode& root) {
+  return root.mode == kRootAwaitsRestore && root.uid == 0 && root.access_version == 0;
+}
+
 // `root` is that of a volume, or of one of its snapshots.
 Result<bool> has_unfinished_restore(client::DirectLink& link, Ino root);
 // The name that is in the share's root while a restore has other volumes still to do, or "".

@@ -19,15 +19,11 @@ bool is_at_or_below(const std::string& path, const std::string& above) {
 }
 
 // A folder's pages come after its own name, so one pass finds it.
-Result<Inode> find_in_backup(const BackupChain& backup, const std::string& path) {
-  const BackupVolume* volume = nullptr;
-  for (const BackupVolume& one : backup.volumes()) {
-    if (is_at_or_below(path, one.path)) volume = &one;
-  }
-  if (!volume) return Error{ENOENT, "the backup does not hold " + path};
-  const auto names = names_on(path.substr(volume->path.size()));
+Result<Inode> find_in_volume(const BackupChain& backup, const BackupVolume& volume,
+                             const std::string& path) {
+  const auto names = names_on(path.substr(volume.path.size()));
   AHEAD_TRY(names);
-  Inode found{.ino = volume->root};
+  Inode found{.ino = volume.root};
   auto next = names->begin();
   const auto take = [&](const BackupPiece& piece) {
     for (const Names& page : piece.pages) {
@@ -42,6 +38,17 @@ Result<Inode> find_in_backup(const BackupChain& backup, const std::string& path)
   AHEAD_TRY(backup.read_tree(take));
   if (next != names->end()) return Error{ENOENT, "the backup does not hold " + path};
   return found;
+}
+
+// An older snapshot of the volume above may have files where a volume is now.
+Result<Inode> find_in_backup(const BackupChain& backup, const std::string& path) {
+  const std::vector<BackupVolume>& volumes = backup.volumes();
+  for (auto volume = volumes.rbegin(); volume != volumes.rend(); ++volume) {
+    if (!is_at_or_below(path, volume->path)) continue;
+    Result<Inode> found = find_in_volume(backup, *volume, path);
+    if (found || found.error().code != ENOENT) return found;
+  }
+  return Error{ENOENT, "the backup does not hold " + path};
 }
 
 class PathRestore final : private MutationSink {

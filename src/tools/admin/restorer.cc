@@ -41,6 +41,7 @@ Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
     for (const ListsOf& of : below.lists_above) lists_above_[of.ino] = of.lists;
     for (const XattrsOf& of : below.xattrs_above) xattrs_above_[of.ino] = of.bytes;
     size_t depth = std::ranges::count(top, '/');
+    if (depth > 0 && depth <= below.above.size()) way_[top].like = below.above[depth - 1];
     for (size_t end = top.size(); end != path.npos; depth++) {
       end = path.find('/', end + 1);
       Step& step = way_[path.substr(0, end)];
@@ -53,7 +54,7 @@ Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
   AHEAD_TRY(make_all_below());
   AHEAD_TRY(set_xattrs(root, root_));
   AHEAD_TRY(set_lists(root, root_));
-  return attributes_like(root, root_);
+  return attributes_like(root, as_wall(root_));
 }
 
 std::string Restorer::set_aside(const std::string& name) const {
@@ -76,8 +77,33 @@ Status Restorer::make_all_below() {
   AHEAD_TRY(made);
   AHEAD_TRY(make_missing_way());
   // Filling a folder changes its times, so they are set last.
-  for (const Inode& folder : folders_) AHEAD_TRY(set_attributes(made_.at(folder.ino), folder));
+  for (const Inode& folder : folders_)
+    AHEAD_TRY(set_attributes(made_.at(folder.ino), as_wall(folder)));
   return {};
+}
+
+// A volume below may be from a later moment, at which this folder let fewer people through.
+Inode Restorer::as_wall(Inode folder) {
+  const auto path = paths_on_way_.find(folder.ino);
+  if (path == paths_on_way_.end()) return folder;
+  const Inode& later = way_.at(path->second).like;
+  if (!later.is_folder()) return folder;
+  constexpr uint32_t kPassers = S_IXGRP | S_IXOTH;
+  const auto list = lists_above_.find(later.ino);
+  const bool has_same_list =
+      list != lists_above_.end()
+          ? list->second.access == lists_[folder.ino].access
+          : later.ctime == folder.ctime ||
+                (!later.has_list(ListKind::access) && !folder.has_list(ListKind::access));
+  const bool is_alike = has_same_list && later.uid == folder.uid && later.gid == folder.gid;
+  const uint32_t passers = (is_alike ? later.mode : later.mode_without_list()) & kPassers;
+  if (passers == kPassers || (is_alike && !(folder.mode & kPassers & ~passers))) return folder;
+  folder.mode &= ~(S_IRWXG | S_IRWXO) | (is_alike ? later.mode : 0);
+  if (later.uid != folder.uid) folder.uid = 0;
+  progress_.warn(
+      path->second +
+      " had been closed since its snapshot, so it is closed here too, for the volumes below it.");
+  return folder;
 }
 
 Status Restorer::make_names(const BackupPiece& piece) {

@@ -38,6 +38,7 @@ class Restorer {
  private:
   Status read_xattrs();
   Status make_all_below();
+  Inode as_wall(Inode folder);
   Status make_names(const BackupPiece& piece);
   std::string name_for(Ino folder, const std::string& name, const Inode& old);
   Status make_missing_way();

@@ -300,7 +300,7 @@ Status add_entry(VolumeTable& table, VolumeEntry& volume, const Numbering& numbe
 }
 
 Status create(const Arguments& arguments, ParentTime parent_time, const Numbering& numbering) {
-  const auto names = names_on(arguments.text("PATH"));
+  const auto names = names_of_new_path(arguments.text("PATH"));
   AHEAD_TRY(names);
   const std::string path = joined(*names);
   auto root = new_root(arguments);
@@ -536,9 +536,9 @@ bool has_its_name(const Arguments& arguments, const VolumeEntry& volume) {
 
 Status mend_volume(const Arguments& arguments, const VolumeEntry& volume) {
   const Time now = wall_time().count();
-  AHEAD_TRY(
-      mend(arguments, volume,
-           Inode{.mode = S_IFDIR | 0700, .links = 2, .atime = now, .mtime = now, .ctime = now}));
+  AHEAD_TRY(mend(
+      arguments, volume,
+      Inode{.mode = kRootAwaitsRestore, .links = 2, .atime = now, .mtime = now, .ctime = now}));
   return {};
 }
 

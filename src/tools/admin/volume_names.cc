@@ -339,8 +339,14 @@ Status check_no_name_is_changing(const VolumeTable& table, VolumeId but) {
   return {};
 }
 
+Result<std::vector<std::string>> names_of_new_path(const std::string& path) {
+  auto names = names_on(path);
+  if (!names || !joined(*names).ends_with(kAbandoned)) return names;
+  return Error{EINVAL, "the name " + names->back() + " is kept for volumes that were given up"};
+}
+
 Status rename_volume(const Arguments& arguments) {
-  const auto names = names_on(arguments.text("TO"));
+  const auto names = names_of_new_path(arguments.text("TO"));
   AHEAD_TRY(names);
   const std::string path = joined(*names);
   const auto turn = await_turn(arguments);

@@ -18,6 +18,9 @@ enum class Settled : uint8_t { nothing_to_do, back_in_table, renamed, name_remov
 Result<Settled> settle_path(const Arguments& arguments, client::DirectLink& root,
                             const std::string& path);
 
+// As names_on(), but refuses a path that no volume can have.
+Result<std::vector<std::string>> names_of_new_path(const std::string& path);
+
 // The commands, each of which can be interrupted and run again.
 Status rename_volume(const Arguments& arguments);
 Status delete_volume(const Arguments& arguments);
