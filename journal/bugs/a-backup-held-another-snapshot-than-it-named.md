@@ -11,6 +11,8 @@ later snapshot's files. That takes 125 snapshots after the named one, less the o
 **Cause.** `BackupSource::add_to` in `src/tools/admin/backup_commands.cc` names the snapshot only by its slot, and nothing compares `snapshot_id_of`
 the root that comes back with `snapshot_.id`.
 
-**Fix.** None yet. List the snapshots again once the volume has been read, and fail unless that id is still there; or check the id in each inode.
+**Fix.** Once a volume has been read, the backup fails unless its snapshot still stands.
+
+**Cost.** A round trip for each volume.
 
 **Test.** `test_a_backup_of_a_snapshot_that_is_deleted_meanwhile_holds_no_other` in `test_corners_of_backups_and_copies.py`.

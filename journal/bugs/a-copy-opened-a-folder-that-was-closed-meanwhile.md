@@ -10,7 +10,9 @@ one of which it has just said "it was changed or replaced meanwhile". An import 
 **Cause.** Folders get their attributes at the very end, and `lets_more_people_in` then judges by the mode that was listed at the start
 (`unfinished_folders_` in `src/tools/transfer/transfer.cc`). `LocalTree::set_attributes` always calls `chown` and `chmod`.
 
-**Fix.** None yet. Look at each existing folder again just before it gets its attributes, and on the share guess its `access_version`. Set no owner or
-mode that was equal when listed.
+**Fix.** Owner and mode are set only if they differed. Without `--overwrite`, an existing entry must also still have the rights that were listed: a
+folder is looked at again just before, and a file's change on the share is conditional on its access version.
+
+**Cost.** A round trip for each existing folder whose rights an import changes.
 
 **Test.** `test_a_folder_that_is_closed_during_a_copy_into_it_stays_closed` in `test_copies_beside_colleagues.py`.

@@ -11,6 +11,10 @@ it so until the next one.
 `LocalTree::open_to_read` checks only the very folder that it lists, and `ShareTree::list` checks nothing. Clones had the same fault for files
 (rights10).
 
-**Fix.** None yet. Look at each source folder again before its copy is opened, and leave the copy closed if its rights have changed.
+**Fix.** After something has been read, and before its copy is opened, each folder of the source above it is looked at again. If one lets in fewer
+people than was listed, or has moved, the copies below it stay unfinished and closed. Looking only at the end would not do where the destination's
+folders were there before, since a file in those is open as soon as it is finished.
+
+**Cost.** An export takes a round trip more at its end, and one for each 32 MiB that goes into existing folders.
 
 **Test.** `test_a_copy_does_not_show_what_was_written_after_its_folder_was_closed` in `test_copies_beside_colleagues.py`.

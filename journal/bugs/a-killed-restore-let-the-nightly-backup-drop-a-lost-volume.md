@@ -11,7 +11,9 @@ long, but by the code any failure in it will do, such as an outage of either gro
 **Cause.** `mend` in `src/tools/admin/volume_commands.cc` anchors the new root, and only later does `ResumableStream::begin` make `.ahead-restore`,
 which is all that `BackupSource::sign_of_restore` goes by. With `--volume` there is no marker in the share's root either.
 
-**Fix.** None yet. Leave a sign before the root is made, or with it, and have `backup` refuse while that is there. Apply the rule of half the size to
-each volume as well.
+**Fix.** The root that a restore gives a lost volume is born with mode 0, and the restore's first batch there changes that. `backup` takes such a root
+for a sign of an unfinished restore. So the sign comes in the same step as the root.
+
+**Cost.** None that was measured.
 
 **Test.** `test_the_nightly_backup_after_a_killed_restore_of_a_lost_volume_keeps_that_volume` in `test_corners_of_backups_and_copies.py`.

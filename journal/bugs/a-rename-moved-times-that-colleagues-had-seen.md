@@ -17,8 +17,9 @@ The first guess was the carrying into other volumes. That only widened it.
 nothing under the name that the job has just made for the draft.
 
 One case is left (carry2): the rename is late, and a colleague has seen a file that was edited after the draft. The draft must be newer than the
-colleague's build and older than that edit, whose time is from before the build. No times satisfy all three. Raising the edit's time costs a needless
-rebuild, and either other choice leaves a stale one, so the time rises. Making every such rename wait for the edit does not help, since it is then
+colleague's build and older than that edit, whose time is from before the build. No times satisfy all three. The time rises, since either other choice
+always leaves a stale build. This one does only if that file is itself an object, and a colleague has edited its source since it was saved.
+Making every such rename wait for the edit does not help, since it is then
 later still.
 
 **Cost.** None that was measured.

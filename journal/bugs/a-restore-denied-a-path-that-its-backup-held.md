@@ -8,6 +8,8 @@ credentials saved both. `restore --path teams/chip/alu.v` said "the backup does 
 
 **Cause.** `find_in_backup` in `src/tools/admin/restore_path.cc` looks only in the deepest volume on the path.
 
-**Fix.** None yet. Look in the volumes above it too, and say which one had the path.
+**Fix.** A path that the deepest volume lacks is looked for in the volumes above it.
+
+**Cost.** None that was measured.
 
 **Test.** `test_a_path_is_restored_from_where_a_younger_volume_is_now` in `test_corners_of_backups_and_copies.py`.

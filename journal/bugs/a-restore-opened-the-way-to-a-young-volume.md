@@ -11,6 +11,9 @@ files that they could never reach before.
 has in `BackupVolume::above`, are used only for a folder that the snapshot lacks. By the code, the same goes for new files of an older volume that is
 read at a later moment than the one above it.
 
-**Fix.** None yet. Give each folder on the way to a volume no more rights than it has in both places, and say so if they differ.
+**Fix.** A folder on the way to a volume is compared with what it was when the backup ran. If it then let fewer people through, it is restored no more
+open than that, with a message. Where owner, group or list differ, it is closed to all but its owner.
+
+**Cost.** None that was measured.
 
 **Test.** `test_a_young_volume_is_restored_behind_the_folder_that_closed_it` in `test_corners_of_backups_and_copies.py`.

@@ -11,7 +11,10 @@ that the group of folders takes to fill.
 copy onto the name, and neither `ShareTree::rename` nor `LocalTree::rename` asks whether that still leads to the inode that was judged. Release 0.3.0
 removed the unfinished file at once, so this came with the fix of tools12.
 
-**Fix.** None yet. Guess that the name still leads to `old` in the batch that renames. On local disk, exchange the two, look at what came out, and put
-it back if it is another file.
+**Fix.** The rename that replaces an unfinished file is conditional on that name still leading to it. On local disk it looks just before, which leaves
+the time between two calls. An exchange would close that, but NFS has none. The same mistake let two imports write into one new file: each write now
+states that the file is as unfinished as it was, so nothing goes into one that another run has finished.
+
+**Cost.** None that was measured.
 
 **Test.** `test_a_resumed_import_keeps_a_file_that_was_saved_in_place_of_its_unfinished_one` in `test_copies_beside_colleagues.py`.

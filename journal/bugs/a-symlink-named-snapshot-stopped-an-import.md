@@ -9,6 +9,9 @@ snapshots. Each run ended at once with ".snapshot: File exists", and copied noth
 **Cause.** `is_filers_snapshots` in `src/tools/transfer/exclusions.cc` leaves out only folders. The share's listing hides its own `.snapshot`, so the
 import creates the name, and the refusal ends the conveyor.
 
-**Fix.** None yet. Leave out any entry of that name whose copy would lie in a volume's root, with the usual warning.
+**Fix.** Where the destination keeps that name for its snapshots, a symlink of that name is left out with the usual warning. A file of that name is
+reported as an error, and the rest is copied.
+
+**Cost.** None that was measured.
 
 **Test.** `test_a_symlink_named_snapshot_does_not_stop_an_import` in `test_corners_of_backups_and_copies.py`.

@@ -10,7 +10,10 @@ backup refused the share as half restored, though all was there. Removing the ma
 **Cause.** `ShareRestore::run` in `src/tools/admin/restore.cc` cannot tell a survivor from a place that users have filled, passes it over, and so
 never comes to `remove_marker`. By the code, a lost volume inside the survivor is passed over too.
 
-**Fix.** None yet. Count a volume as done if it has the backup's number, has files, and was not made by this restore; say that it was kept. Have
-recovery.md name `--volume` for a share with several groups.
+**Fix.** A volume that the restore has not begun, which has the backup's number, and whose root is the backup's own at the same or a later version,
+has survived. It is kept, with a message, and the restore ends well. A root is known by its time of access, which no read moves. One that has been
+touched since is passed over as before.
+
+**Cost.** None that was measured.
 
 **Test.** `test_a_share_is_backed_up_again_after_its_first_server_was_emptied_and_restored` in `test_corners_of_backups_and_copies.py`.

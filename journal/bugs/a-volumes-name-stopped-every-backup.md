@@ -9,6 +9,8 @@ which blames the server.
 **Cause.** The table marks a path that was given up by adding `/(abandoned)` (`kAbandoned` in `src/wire/protocol/volumes.h`), so `add_last_piece`
 leaves the volume's parent out of `parents_of_volumes`.
 
-**Fix.** None yet. Refuse that name in `volume create` and `volume rename`.
+**Fix.** `volume create` and `volume rename` refuse that name.
+
+**Cost.** None that was measured.
 
 **Test.** `test_no_name_of_a_volume_stops_the_backups` in `test_corners_of_backups_and_copies.py`.

@@ -10,6 +10,8 @@ run failed, as it did here at a quota.
 **Cause.** `is_start_of` in `src/tools/transfer/transfer.cc` continues any unfinished file, whoever owns it and however many names it has. Only hidden
 leftovers are checked for that.
 
-**Fix.** None yet. Continue only a file that is the user's own. Put any other together anew, under a hidden name.
+**Fix.** An unfinished file is continued only if it belongs to the user or to the source's owner. Any other is put together anew under a hidden name.
+
+**Cost.** None that was measured.
 
 **Test.** `test_roots_import_fills_no_unfinished_file_that_another_user_can_read` in `test_copies_beside_colleagues.py`.

@@ -11,8 +11,11 @@ be hours.
 **Cause.** The share is listed and changed by inode number (`ShareTree::list`, `create` and `rename` in `src/tools/transfer/share_tree.cc`), and no
 batch guesses that the folder is still where it was found. `Surplus::look_again` guards only the deleting.
 
-**Fix.** None yet. Have each batch that replaces or changes something guess the names on the way from the top, and the version of the file that it
-replaces.
+**Fix.** Each folder remembers the names by which it was found, back to its volume's root. Every batch of an import states those as guesses, so the
+sequencer refuses a change in a folder that has been moved, and the run ends with a message. That covers times and modes too. An export goes by paths
+already.
+
+**Cost.** One guess for each folder that a batch touches, and for those above it.
 
 **Test.** `test_an_import_replaces_nothing_in_a_folder_that_has_left_its_destination` in `test_copies_beside_colleagues.py`.
 

@@ -120,3 +120,13 @@ def test_roots_import_fills_no_unfinished_file_that_another_user_can_read(lab, r
     ahead(f"quota set {lab.folder} / 8MiB")
     assert "quota" in ahead(f"import filer {root.mount}/tree", lab.scratch, 1).errors
     assert ann.plain("head -n 1 tree/bobs", status=None).output == ""
+
+
+def test_an_import_writes_no_more_into_a_new_file_that_another_has_finished(lab):
+    """P54. The second takes the first one's unfinished file for the start of its own source."""
+    office, colleague = lab.client("office"), lab.client("colleague")
+    colleague.plain("mkdir tree")
+    local(f"mkdir one two; {LARGE}one/big; cp one/big two; echo one >>one/big; echo two >>two/big", lab.scratch)
+    with held_up(lab, office, f"import one {office.mount}/tree", colleague.mount / "tree"):
+        ahead(f"import two {colleague.mount}/tree", lab.scratch)
+    assert colleague.plain("tail -c 4 tree/big").output == "two\n"

@@ -48,7 +48,6 @@ def test_a_share_is_backed_up_again_after_its_first_server_was_emptied_and_resto
     ahead(f"backup {lab.folder} monday", lab.scratch)
 
 
-@pytest.mark.known_bug("copy9", controls=("control",))
 @trigger("allocated", "zeros")
 def test_a_restored_file_has_no_holes_that_its_original_lacked(lab, case):
     """P83. Overwriting always works under a quota, but filling a hole is growth."""

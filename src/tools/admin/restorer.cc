@@ -1,6 +1,7 @@
 #include "tools/admin/restorer.h"
 
 #include "base/log.h"
+#include "fs/blocks.h"
 #include "fs/content/walk.h"
 #include "wire/protocol/xattrs.h"
 
@@ -198,6 +199,9 @@ std::string_view Restorer::target_of(const Inode& symlink) const {
 }
 
 Status Restorer::write_content(Ino ino, const Inode& old) {
+  // A write of no bytes lengthens a file without leaving a hole.
+  const bool is_dense = old.hole_blocks == 0;
+  uint64_t end = 0;
   TreeWalk walk(old.content, old.size);
   while (const auto node = walk.next()) {
     const std::string_view chunk = backup_.chunk(node->hash);
@@ -206,10 +210,14 @@ Status Restorer::write_content(Ino ino, const Inode& old) {
       continue;
     }
     progress_.advance({.bytes = chunk.size()});
+    if (is_dense && node->offset >= end + kBlockBytes)
+      AHEAD_TRY(sink_.prepare({.verb = Verb::write, .ino = ino, .offset = node->offset}, old));
+    end = node->offset + chunk.size();
     AHEAD_TRY(
         sink_.make({.verb = Verb::write, .ino = ino, .offset = node->offset, .data = chunk}, old));
   }
-  return sink_.make({.verb = Verb::resize, .ino = ino, .offset = old.size}, old);
+  const Verb growth = is_dense && end < old.size ? Verb::write : Verb::resize;
+  return sink_.make({.verb = growth, .ino = ino, .offset = old.size}, old);
 }
 
 // They also took any bytes as extended attributes. Clients read malformed ones as none.

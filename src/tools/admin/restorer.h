@@ -14,6 +14,8 @@ class MutationSink {
   virtual Result<Ino> next_ino() = 0;
   // `old` is the backup's inode of the file that it concerns.
   virtual Status make(const Mutation& mutation, const Inode& old) = 0;
+  // For one that is made whenever the next is, and takes no place of its own in the sequence.
+  virtual Status prepare(const Mutation& mutation, const Inode& old) { return make(mutation, old); }
 
  protected:
   ~MutationSink() = default;

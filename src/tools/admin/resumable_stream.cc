@@ -70,6 +70,11 @@ Status ResumableStream::make(const Mutation& mutation, const Inode& old) {
   return link_.send_batch();
 }
 
+Status ResumableStream::prepare(const Mutation& mutation, const Inode& old) {
+  if (made_ >= recorded_) link_.add(mutation, old);
+  return {};
+}
+
 Status ResumableStream::save() {
   record_count();
   return link_.save();

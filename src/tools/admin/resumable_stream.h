@@ -32,6 +32,7 @@ class ResumableStream final : public MutationSink {
   Status begin(const Hash& fingerprint, Ino folder);
   Result<Ino> next_ino() override;
   Status make(const Mutation& mutation, const Inode& old) override;
+  Status prepare(const Mutation& mutation, const Inode& old) override;
   Status save();
   // Removing the records changes the root's times, so `last` sets those in the same batch.
   Status finish(const std::vector<Mutation>& last, const std::string& marker);

@@ -124,11 +124,18 @@ Result<Ino> Conveyor::new_ino(Ino folder) {
   return in_volume(volume_of(folder), inos_.first++);
 }
 
-Status Conveyor::add(Mutation mutation, const std::string& path, const Inode& file) {
+Status Conveyor::add(Mutation mutation, const std::string& path, const Inode& file,
+                     std::span<const Guess> conditions) {
   mutation.time = wall_time().count() + welcome_.clock_offset;
   // A batch changes one volume.
   if (std::exchange(volume_, volume_of(mutation)) != volume_of(mutation) && steps_.count() > 0)
     send_batch();
+  for (const Guess& condition : conditions) {
+    if (!conditions_.emplace(condition.aspect, condition.ino, condition.value).second) continue;
+    steps_.add(condition);
+    paths_.push_back(path);
+    cost_.charge(kWorkPerStep + 2 * kWorkPerMiss);
+  }
   steps_.add(mutation);
   paths_.push_back(path);
   cost_.add_for(file, mutation);
@@ -155,6 +162,7 @@ Status Conveyor::receive_one() {
 void Conveyor::send_batch() {
   const uint64_t after = sent_.empty() ? 0 : last_batch_;
   cost_.begin_next_batch();
+  conditions_.clear();
   sent_bytes_ += steps_.size();
   sent_.push_back({steps_.size(), std::exchange(paths_, {})});
   send(Batch{welcome_.stream, ++last_batch_, after, std::exchange(steps_, {}).finish()});
@@ -164,8 +172,10 @@ void Conveyor::on_verdict(const Verdict& verdict) {
   if (hear_) std::ranges::for_each(verdict.inodes, std::ref(hear_));
   for (const Conflict& conflict : verdict.conflicts) {
     refusal_ = conflict.error;
-    broken_ = Error{kTransferBroken,
-                    sent_.front().paths.at(conflict.step) + ": " + strerror(conflict.error)};
+    const char* const why = conflict.error
+                                ? strerror(conflict.error)
+                                : "it was changed, or its folder was moved or removed meanwhile";
+    broken_ = Error{kTransferBroken, sent_.front().paths.at(conflict.step) + ": " + why};
   }
   if (broken_ && verdict.outcome != Verdict::Outcome::passed) {
     broken_ = Error{kTransferBroken, "the server refused a batch"};

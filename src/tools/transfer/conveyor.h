@@ -1,10 +1,11 @@
-// A job that never guesses: it keeps many wants and batches on their way to the client's daemon.
+// A job that never goes back: it keeps many wants and batches on their way to the client's daemon.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "fs/batch_cost.h"
 #include "wire/local/cache_view.h"
@@ -48,8 +49,10 @@ class Conveyor {
 
   Result<Ino> new_ino(Ino folder);
   // Waits only if much is unsaved. A refusal, which names `path`, shows in some later call.
-  // `file` is as for BatchCost::add_for().
-  Status add(Mutation mutation, const std::string& path, const Inode& file = {});
+  // `file` is as for BatchCost::add_for(). It is refused unless `conditions` hold, which must be
+  // about the same volume. Each is checked once in a batch.
+  Status add(Mutation mutation, const std::string& path, const Inode& file = {},
+             std::span<const Guess> conditions = {});
   Status save();
   // For a mutation that costs the sequencer more than BatchCost can tell from it.
   void charge(uint64_t work) { cost_.charge(work); }
@@ -86,6 +89,7 @@ class Conveyor {
 
   StepWriter steps_;
   VolumeId volume_{};  // of those
+  std::set<std::tuple<Aspect, Ino, uint64_t>> conditions_;
   BatchCost cost_;
   std::vector<std::string> paths_;
   uint64_t last_batch_ = 0;

@@ -37,10 +37,6 @@ Result<Fd> open_in(const Fd& folder, std::string_view name, int flags, const std
 // if it is a symlink.
 std::string route_to(const Fd& file) { return "/proc/self/fd/" + std::to_string(file.get()); }
 
-Error replaced(const std::string& path) {
-  return {ESTALE, path + ": it was changed or replaced meanwhile"};
-}
-
 // Empty if it has none. Any other error must not pass for that, since a list can deny.
 Result<std::string> read_list(const TreeEntry& entry, const std::string& route,
                               std::string_view name) {
@@ -259,6 +255,13 @@ std::vector<Result<TreeEntries>> LocalTree::list(std::span<const TreeEntry> fold
   return listings;
 }
 
+std::vector<Result<TreeEntry>> LocalTree::look_again(std::span<const TreeEntry> entries) {
+  std::vector<Result<TreeEntry>> looks;
+  for (const TreeEntry& entry : entries)
+    looks.push_back(entry_of(open(entry, O_PATH), entry.path, is_source_));
+  return looks;
+}
+
 Result<Hash> LocalTree::root_of(const TreeEntry& file, uint64_t length) {
   if (file.inode.is_symlink()) {
     const Result<std::string> target = target_of(file);
@@ -349,15 +352,19 @@ Status LocalTree::remove(const TreeEntry& folder, const TreeEntry& file) {
 Status LocalTree::rename(const TreeEntry& folder, const TreeEntry& file, const TreeEntry& old) {
   const Result<Fd> parent = open(folder, O_PATH);
   AHEAD_TRY(parent);
+  if (replaces_an_attempt(file, old)) AHEAD_TRY(open_to_read(old, O_PATH));
   const std::string from(file.name()), to(old.name());
   return checked(renameat(parent->get(), from.c_str(), parent->get(), to.c_str()), old.path);
 }
 
 Status LocalTree::open_for_writing(const TreeEntry& file) {
-  if (writing_ && writing_id_ == std::pair(file.device, file.inode.ino)) return {};
-  AHEAD_TRY(assign(writing_, open(file, O_WRONLY | O_NONBLOCK)));
+  if (!writing_ || writing_id_ != std::pair(file.device, file.inode.ino))
+    AHEAD_TRY(assign(writing_, open(file, O_WRONLY | O_NONBLOCK)));
   writing_id_ = {file.device, file.inode.ino};
-  return {};
+  // Another run may have taken it for its own start, and finished it.
+  struct stat status;
+  AHEAD_TRY(checked(fstat(writing_.get(), &status), file.path));
+  return status.st_mode == file.inode.mode ? Status() : replaced(file.path);
 }
 
 Status LocalTree::write(const TreeEntry& file, uint64_t offset, std::string_view bytes) {
@@ -403,7 +410,8 @@ Status LocalTree::set_attributes(const TreeEntry& entry, const Inode& like) {
   AHEAD_TRY(opened);
   const struct stat wanted = to_stat(like, 0);
   const timespec times[] = {wanted.st_atim, wanted.st_mtim};
-  AHEAD_TRY(write_owner_and_mode(entry, route_to(*opened), like));
+  if (!have_same_owner_and_mode(entry.inode, like))
+    AHEAD_TRY(write_owner_and_mode(entry, route_to(*opened), like));
   return checked(utimensat(opened->get(), "", times, AT_EMPTY_PATH), entry.path);
 }
 

@@ -18,6 +18,7 @@ class LocalTree : public Tree {
   Identity user() const override;
   Result<TreeEntry> top() override;
   std::vector<Result<TreeEntries>> list(std::span<const TreeEntry> folders) override;
+  std::vector<Result<TreeEntry>> look_again(std::span<const TreeEntry> entries) override;
   Result<Hash> root_of(const TreeEntry& file, uint64_t length) override;
   Status read(const TreeEntry& file, uint64_t from, const ByteSink& sink) override;
   Result<std::string> target_of(const TreeEntry& symlink) override;

@@ -28,6 +28,23 @@ Want content_of(const Inode& file, uint64_t offset, uint64_t length) {
           .length = std::min(length, file.size - offset)};
 }
 
+std::shared_ptr<const Way> way_into(const TreeEntry& folder, std::string_view name,
+                                    const Inode& inode) {
+  if (!inode.is_folder()) return folder.way;
+  if (is_volume_root(inode.ino)) return nullptr;
+  return std::make_shared<Way>(Way{folder.inode.ino, std::string(name), inode.ino, folder.way});
+}
+
+Result<std::shared_ptr<const Way>> find_way(const std::filesystem::path& path, Ino ino) {
+  if (ino == Ino::root || is_volume_root(ino) || in_snapshot(ino))
+    return std::shared_ptr<const Way>();
+  const Result<PlaceOnShare> above = find_on_share(path.parent_path());
+  AHEAD_TRY(above);
+  const Result<std::shared_ptr<const Way>> before = find_way(path.parent_path(), above->ino);
+  AHEAD_TRY(before);
+  return std::make_shared<const Way>(Way{above->ino, path.filename(), ino, *before});
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ShareTree>> ShareTree::open(const std::string& path, std::string command) {
@@ -81,7 +98,23 @@ Result<TreeEntry> ShareTree::top() {
   AHEAD_TRY(place);
   AHEAD_TRY(conveyor_->report_read_of_tree(place->ino));
   AHEAD_TRY(fetch({.kind = Want::Kind::inode, .fresh = true, .ino = place->ino}, path_));
-  return entry_of(place->ino, path_);
+  Result<TreeEntry> entry = entry_of(place->ino, path_);
+  if (entry) AHEAD_TRY(assign(entry->way, find_way(path_, place->ino)));
+  return entry;
+}
+
+std::vector<Result<TreeEntry>> ShareTree::look_again(std::span<const TreeEntry> entries) {
+  std::vector<Ino> inos;
+  for (const TreeEntry& entry : entries) inos.push_back(entry.inode.ino);
+  const auto refused = conveyor_->refresh(inos);
+  if (!refused) return {entries.size(), refused.error()};
+  std::vector<Result<TreeEntry>> looks;
+  for (const TreeEntry& entry : entries) {
+    const Ino ino = entry.inode.ino;
+    looks.push_back(refused->contains(ino) ? about(entry.path, refused->at(ino))
+                                           : entry_of(ino, entry.path));
+  }
+  return looks;
 }
 
 std::vector<Result<TreeEntries>> ShareTree::list(std::span<const TreeEntry> folders) {
@@ -120,9 +153,11 @@ Status ShareTree::add_inodes(std::span<const TreeEntry> folders,
   for (Result<TreeEntries>& listing : listings) {
     if (!listing) continue;
     for (TreeEntry& entry : *listing) {
+      std::shared_ptr<const Way> way = entry.way;
       entry.reached = refused->contains(entry.inode.ino)
                           ? about(entry.path, refused->at(entry.inode.ino))
                           : assign(entry, entry_of(entry.inode.ino, entry.path));
+      entry.way = std::move(way);
     }
   }
   return {};
@@ -145,6 +180,7 @@ Result<TreeEntries> ShareTree::cached_listing(const TreeEntry& folder) {
     if (is_snapshots_folder(listed.ino)) continue;
     entries.push_back({folder.path_of(listed.name()),
                        {.ino = listed.ino, .mode = DTTOIF(uint32_t{listed.type})}});
+    entries.back().way = way_into(folder, listed.name(), entries.back().inode);
     if (!is_volume_root(listed.ino)) continue;
     volumes_.insert(entries.back().path);
     AHEAD_TRY(conveyor_->report_read_of_tree(listed.ino));
@@ -224,56 +260,86 @@ Result<Xattrs> ShareTree::xattrs_of(const TreeEntry& entry) {
   return read_xattrs(entry, route_to(entry));
 }
 
+Status ShareTree::change(const Mutation& mutation, const TreeEntry& place, const std::string& path,
+                         const Inode& file, std::optional<Guess> condition) {
+  std::vector<Guess> conditions;
+  for (const Way* way = place.way.get(); way; way = way->before.get())
+    conditions.push_back({Aspect::name, way->folder, way->name, uint64_t(way->leads_to)});
+  if (condition) conditions.push_back(*condition);
+  return conveyor_->add(mutation, path, file, conditions);
+}
+
+// Only an unfinished file is written to. Another run may have taken it for its own, and finished
+// it.
+Status ShareTree::change(const Mutation& mutation, const TreeEntry& entry) {
+  const Inode& inode = entry.inode;
+  std::optional<Guess> rights;
+  if (std::exchange(insisted_on_, Ino::none) == inode.ino || mutation.changes_bytes())
+    rights = {
+        .aspect = Aspect::access, .ino = inode.ino, .value = version_of(inode, Aspect::access)};
+  return change(mutation, entry, entry.path, inode, rights);
+}
+
+// This run may have changed a folder's version itself.
+Status ShareTree::insist_on_rights(const TreeEntry& entry) {
+  if (entry.inode.is_folder()) return Tree::insist_on_rights(entry);
+  insisted_on_ = entry.inode.ino;
+  return {};
+}
+
 Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view name, uint32_t mode,
                                     std::string_view target) {
   const Result<Ino> ino = conveyor_->new_ino(folder.inode.ino);
   AHEAD_TRY(ino);
-  const TreeEntry entry = {folder.path_of(name),
-                           {.ino = *ino, .mode = mode, .uid = user().uid, .gid = user().gid},
-                           folder.device};
-  AHEAD_TRY(conveyor_->add({.verb = Verb::create,
-                            .flags = Mutation::kInheritsNoList,
-                            .ino = *ino,
-                            .folder = folder.inode.ino,
-                            .name = name,
-                            .mode = mode,
-                            .data = target},
-                           entry.path));
+  TreeEntry entry = {folder.path_of(name),
+                     {.ino = *ino, .mode = mode, .uid = user().uid, .gid = user().gid},
+                     folder.device};
+  entry.way = way_into(folder, name, entry.inode);
+  AHEAD_TRY(change({.verb = Verb::create,
+                    .flags = Mutation::kInheritsNoList,
+                    .ino = *ino,
+                    .folder = folder.inode.ino,
+                    .name = name,
+                    .mode = mode,
+                    .data = target},
+                   folder, entry.path, {}));
   return entry;
 }
 
 Status ShareTree::link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) {
-  return conveyor_->add(
-      {.verb = Verb::link, .ino = file.inode.ino, .folder = folder.inode.ino, .name = name},
+  return change(
+      {.verb = Verb::link, .ino = file.inode.ino, .folder = folder.inode.ino, .name = name}, folder,
       folder.path_of(name), file.inode);
 }
 
 Status ShareTree::remove(const TreeEntry& folder, const TreeEntry& file) {
-  return conveyor_->add({.verb = Verb::remove,
-                         .flags = file.inode.is_folder() ? Mutation::kFolder : 0U,
-                         .folder = folder.inode.ino,
-                         .name = file.name()},
-                        file.path, file.inode);
+  return change({.verb = Verb::remove,
+                 .flags = file.inode.is_folder() ? Mutation::kFolder : 0U,
+                 .folder = folder.inode.ino,
+                 .name = file.name()},
+                folder, file.path, file.inode);
 }
 
 Status ShareTree::rename(const TreeEntry& folder, const TreeEntry& file, const TreeEntry& old) {
-  return conveyor_->add({.verb = Verb::rename,
-                         .folder = folder.inode.ino,
-                         .name = file.name(),
-                         .to_folder = folder.inode.ino,
-                         .to_name = old.name()},
-                        old.path, std::ranges::max(file.inode, old.inode, {}, &Inode::links));
+  std::optional<Guess> is_there;
+  if (replaces_an_attempt(file, old))
+    is_there = {Aspect::name, folder.inode.ino, old.name(), uint64_t(old.inode.ino)};
+  return change({.verb = Verb::rename,
+                 .folder = folder.inode.ino,
+                 .name = file.name(),
+                 .to_folder = folder.inode.ino,
+                 .to_name = old.name()},
+                folder, old.path, std::ranges::max(file.inode, old.inode, {}, &Inode::links),
+                is_there);
 }
 
 Status ShareTree::write(const TreeEntry& file, uint64_t offset, std::string_view bytes) {
-  return conveyor_->add(
-      {.verb = Verb::write, .ino = file.inode.ino, .offset = offset, .data = bytes}, file.path,
-      file.inode);
+  return change({.verb = Verb::write, .ino = file.inode.ino, .offset = offset, .data = bytes},
+                file);
 }
 
 Status ShareTree::resize(const TreeEntry& file, uint64_t size) {
-  return conveyor_->add({.verb = Verb::resize, .ino = file.inode.ino, .offset = size}, file.path,
-                        file.inode);
+  return change({.verb = Verb::resize, .ino = file.inode.ino, .offset = size}, file);
 }
 
 // Such a folder's owner, mode, lists and xattrs can change only through the mount, which has the
@@ -291,8 +357,7 @@ Status ShareTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
     AHEAD_TRY(conveyor_->save());
     return write_xattrs(entry, route_to(entry), xattrs);
   }
-  return conveyor_->add({.verb = Verb::set_xattrs, .ino = entry.inode.ino, .data = bytes},
-                        entry.path, entry.inode);
+  return change({.verb = Verb::set_xattrs, .ino = entry.inode.ino, .data = bytes}, entry);
 }
 
 bool ShareTree::keeps_lists(const TreeEntry& entry) {
@@ -306,8 +371,9 @@ Status ShareTree::set_list(const TreeEntry& entry, ListKind kind, std::string_vi
   const Inode& inode = entry.inode;
   const VolumeId volume = volume_of(inode.ino);
   if (keeps_lists_.contains(volume) && !may_be_above_a_volume(entry))
-    return conveyor_->add(setting_of_list(inode.ino, kind, list), entry.path, inode);
+    return change(setting_of_list(inode.ino, kind, list), entry);
   AHEAD_TRY(conveyor_->save());
+  if (std::exchange(insisted_on_, Ino::none) == inode.ino) AHEAD_TRY(Tree::insist_on_rights(entry));
   Status written = write_list(entry, route_to(entry), kind, list);
   if (written || written.error().code == EOPNOTSUPP) keeps_lists_[volume] = bool(written);
   return written;
@@ -316,20 +382,23 @@ Status ShareTree::set_list(const TreeEntry& entry, ListKind kind, std::string_vi
 Status ShareTree::set_attributes(const TreeEntry& entry, const Inode& like) {
   const Inode& now = entry.inode;
   const bool is_wall = may_be_above_a_volume(entry);
-  if (is_wall && std::tie(now.mode, now.uid, now.gid) != std::tie(like.mode, like.uid, like.gid)) {
+  // Which group a new symlink has got is not known.
+  const bool keeps_rights =
+      have_same_owner_and_mode(now, like) && !now.is_symlink() && !is_unfinished(now);
+  if (is_wall && !keeps_rights) {
     AHEAD_TRY(conveyor_->save());
     AHEAD_TRY(write_owner_and_mode(entry, route_to(entry), like));
   }
-  return conveyor_->add(
-      {.verb = Verb::set_attributes,
-       .flags = is_wall ? Mutation::kSetAtime | Mutation::kSetMtime : uint32_t{Mutation::kSetAll},
-       .ino = entry.inode.ino,
-       .mode = like.mode,
-       .uid = like.uid,
-       .gid = like.gid,
-       .atime = like.atime,
-       .mtime = like.mtime},
-      entry.path, entry.inode);
+  return change({.verb = Verb::set_attributes,
+                 .flags = is_wall || keeps_rights ? Mutation::kSetAtime | Mutation::kSetMtime
+                                                  : uint32_t{Mutation::kSetAll},
+                 .ino = entry.inode.ino,
+                 .mode = like.mode,
+                 .uid = like.uid,
+                 .gid = like.gid,
+                 .atime = like.atime,
+                 .mtime = like.mtime},
+                entry);
 }
 
 }  // namespace ahead::tools

@@ -18,6 +18,7 @@ class ShareTree : public Tree {
   Identity user() const override { return conveyor_->welcome().user; }
   Result<TreeEntry> top() override;
   std::vector<Result<TreeEntries>> list(std::span<const TreeEntry> folders) override;
+  std::vector<Result<TreeEntry>> look_again(std::span<const TreeEntry> entries) override;
   Result<Hash> root_of(const TreeEntry& file, uint64_t length) override;
   void expect(const TreeEntry& file, uint64_t from) override;
   Status read(const TreeEntry& file, uint64_t from, const ByteSink& sink) override;
@@ -31,6 +32,7 @@ class ShareTree : public Tree {
   Status rename(const TreeEntry& folder, const TreeEntry& file, const TreeEntry& old) override;
   Status write(const TreeEntry& file, uint64_t offset, std::string_view bytes) override;
   Status resize(const TreeEntry& file, uint64_t size) override;
+  Status insist_on_rights(const TreeEntry& entry) override;
   Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) override;
   bool keeps_lists(const TreeEntry& entry) override;
   Status set_list(const TreeEntry& entry, ListKind kind, std::string_view list) override;
@@ -55,6 +57,10 @@ class ShareTree : public Tree {
         mount_point_(std::move(mount_point)),
         conveyor_(std::move(conveyor)) {}
 
+  // Unless the way to `place` has changed, or `condition` does not hold.
+  Status change(const Mutation& mutation, const TreeEntry& place, const std::string& path,
+                const Inode& file, std::optional<Guess> condition = {});
+  Status change(const Mutation& mutation, const TreeEntry& entry);
   Status fetch(Want want, const std::string& path);
   std::string route_to(const TreeEntry& entry) const;
   std::optional<AccessLists> cached_lists(const Inode& inode);
@@ -72,6 +78,7 @@ class ShareTree : public Tree {
   std::deque<Expected> expected_;  // not asked for yet
   std::deque<Asked> asked_;        // not read yet
   uint64_t asked_cost_ = 0;
+  Ino insisted_on_{};
   std::map<VolumeId, bool> keeps_lists_;  // for those that have been given one
   std::set<std::string> volumes_;         // the path of each that a listing has shown
 };

@@ -26,6 +26,10 @@ std::string new_staging_name(const TreeEntry& source) {
   return stem_for_version(source) + digits.substr(0, kStagingDigits - kNameDigits - kVersionDigits);
 }
 
+std::string staging_name_of_folder(const TreeEntry& source) {
+  return stem_for_name(source) + std::string(kStagingDigits - kNameDigits, '0');
+}
+
 std::string_view name_stem_of(std::string_view staging_name) {
   return staging_name.substr(0, kStagingPrefix.size() + kNameDigits);
 }

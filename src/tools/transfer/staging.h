@@ -8,6 +8,8 @@
 namespace ahead::tools {
 
 std::string new_staging_name(const TreeEntry& source);
+// A folder is resumed whatever has changed in it, so it has only one.
+std::string staging_name_of_folder(const TreeEntry& source);
 // How all those for that name begin, and all those for that version.
 std::string stem_for_name(const TreeEntry& source);
 std::string stem_for_version(const TreeEntry& source);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "tools/transfer/staging.h"
 
 namespace ahead::tools {
 namespace {
@@ -46,11 +47,18 @@ Status Surplus::compare(const TreeEntry& original, const TreeEntry& folder,
   std::map<std::string_view, const TreeEntry*> sources;
   for (const TreeEntry& source : wanted) sources[source.name()] = &source;
   Part& part = parts_.try_emplace(folder.device, Part{folder.path}).first->second;
+  std::set<std::string, std::less<>> resumed;  // staged folders, which are to replace files
+  for (const TreeEntry& entry : present) {
+    const TreeEntry* const source = sources[entry.name()];
+    if (source && source->inode.is_folder() && !entry.inode.is_folder())
+      resumed.insert(staging_name_of_folder(*source));
+  }
   uint64_t surplus = 0;
   for (const TreeEntry& entry : present) {
     const TreeEntry* const source = sources[entry.name()];
     AHEAD_TRY(entry.reached);
-    if (!source && is_staged(entry)) continue;
+    if (!source && (entry.inode.is_folder() ? resumed.contains(entry.name()) : is_staged(entry)))
+      continue;
     if (source && (source->inode.is_folder() || !entry.inode.is_folder())) {
       part.entries += !is_protected(entry, folder);
       continue;

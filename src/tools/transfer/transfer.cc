@@ -9,23 +9,23 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "fs/content/chunk.h"
+#include "fs/snapshot.h"
 #include "tools/transfer/copy_rights.h"
+#include "tools/transfer/source_walls.h"
 #include "tools/transfer/staging.h"
-#include "tools/transfer/surplus.h"
+#include "tools/transfer/task.h"
 #include "wire/local/mount_table.h"
 
 namespace ahead::tools {
 namespace {
 
 bool is_device(const Inode& inode) { return S_ISCHR(inode.mode) || S_ISBLK(inode.mode); }
-uint64_t bytes_in(const Inode& inode) { return inode.is_file() ? inode.size : 0; }
 
-template <class T>
-std::vector<T> take_group(std::deque<T>& queue) {
-  const auto end = queue.begin() + std::min(queue.size(), kTransferFoldersAtOnce);
-  std::vector<T> group(queue.begin(), end);
-  queue.erase(queue.begin(), end);
-  return group;
+// No listing shows that name.
+bool is_kept_for_snapshots(const TreeEntry& source, const TreeEntry& folder) {
+  std::error_code ignored;
+  return source.name() == kSnapshotsFolder &&
+         std::filesystem::is_directory(folder.path_of(source.name()), ignored);
 }
 
 Xattrs those_in(const Xattrs& wanted, Xattrs old) {
@@ -49,90 +49,19 @@ std::pair<Xattrs, bool> lay_over(const Xattrs& wanted, Xattrs old) {
   return {std::move(old), replaces};
 }
 
-struct Pair {
-  TreeEntry source;
-  TreeEntry copy;
-  bool is_new = false;  // the copy was not there before
-};
-
 // A name that is being given its copy.
 struct Making : Pair {
+  bool changes_kind() const { return old && old->inode.is_folder() != source.inode.is_folder(); }
+
   TreeEntry folder;              // that holds it
   std::optional<TreeEntry> old;  // what has the name until the copy is whole
+  bool is_link = false;          // a further name of another copy
 };
 
 // A hard link cannot leave its volume or disk, so a source has one copy on each.
 using LinkKey = std::tuple<dev_t, Ino, dev_t>;
 LinkKey link_key(const TreeEntry& source, const TreeEntry& folder) {
   return {source.device, source.inode.ino, folder.device};
-}
-
-// Gives `visit` each pair of folders, with the listings of its source and of its copy.
-Status list_both(Tree& from, Tree& to, const std::vector<Pair>& group, const auto& visit) {
-  TreeEntries sources, copies;
-  for (const Pair& folder : group) {
-    sources.push_back(folder.source);
-    if (!folder.is_new) copies.push_back(folder.copy);
-  }
-  auto wanted = from.list(sources), present = to.list(copies);
-  // What an interrupted run in the other direction has left is no file of the user's.
-  const auto is_half_made = [](const TreeEntry& one) {
-    return is_staged(one) && is_unfinished(one.inode);
-  };
-  for (Result<TreeEntries>& listing : wanted) {
-    if (listing) std::erase_if(*listing, is_half_made);
-  }
-  const Result<TreeEntries> nothing = TreeEntries{};
-  for (size_t i = 0, listed = 0; i < group.size(); i++)
-    AHEAD_TRY(visit(group[i], wanted[i], group[i].is_new ? nothing : present[listed++]));
-  return {};
-}
-
-std::map<std::string_view, const TreeEntry*> by_name(const TreeEntries& entries) {
-  std::map<std::string_view, const TreeEntry*> named;
-  for (const TreeEntry& entry : entries) named[entry.name()] = &entry;
-  return named;
-}
-
-// What the walks of one transfer share.
-struct Task {
-  bool is_snapshots(const TreeEntry& source) const {
-    return options.leaves_out_snapshots && is_filers_snapshots(source);
-  }
-  bool is_excluded(const TreeEntry& source) const {
-    return options.excluded.cover(source, tops.source.path);
-  }
-
-  Tree& from;
-  Tree& to;
-  const TransferOptions& options;
-  const Pair tops;
-  Surplus surplus;
-  Progress progress;
-};
-
-// Also finds a mirror's surplus. It leaves errors to the pass that follows, if that will meet them.
-Result<Amount> measure(Task& task) {
-  std::deque<Pair> folders = {{task.tops.source, task.tops.copy, !task.options.mirror}};
-  const auto visit = [&](const Pair& folder, const Result<TreeEntries>& wanted,
-                         const Result<TreeEntries>& present) -> Status {
-    if (!wanted || !present) return {};
-    auto copies = by_name(*present);
-    for (const TreeEntry& entry : *wanted) {
-      if (task.is_excluded(entry) || task.is_snapshots(entry)) continue;
-      task.progress.advance({1, bytes_in(entry.inode)});
-      if (!entry.inode.is_folder()) continue;
-      const TreeEntry* const copy = copies[entry.name()];
-      folders.push_back(copy && copy->inode.is_folder() ? Pair{entry, *copy}
-                                                        : Pair{entry, {}, true});
-    }
-    if (present->empty()) return {};
-    return task.progress.absorb(
-        task.surplus.compare(folder.source, folder.copy, *wanted, *present));
-  };
-  task.progress.begin("counting", {});
-  while (!folders.empty()) AHEAD_TRY(list_both(task.from, task.to, take_group(folders), visit));
-  return task.progress.end();
 }
 
 // Goes through both trees once, breadth first, and mends or reports each difference.
@@ -146,30 +75,54 @@ class Pass {
     AHEAD_TRY(copy);
     // A folder that was there before keeps its own owner and mode: it may be a project's wall.
     folders_.push_back({*source, *copy});
+    walls_.note(*source);
     if (is_unfinished(copy->inode)) unfinished_folders_.push_back(folders_.back());
     while (!folders_.empty()) AHEAD_TRY(visit_folders(take_group(folders_)));
     AHEAD_TRY(delete_surplus());
     AHEAD_TRY(make_read_only_again());
-    // Last, and deepest first: filling a folder changes its time, and its mode may forbid it.
-    for (auto folder = unfinished_folders_.rbegin(); folder != unfinished_folders_.rend();
-         ++folder) {
-      AHEAD_TRY(progress_.absorb(match_attributes(*folder)));
-    }
+    AHEAD_TRY(finish_folders());
     AHEAD_TRY(to_.save());
     return report_;
   }
 
+  // Those that have replaced files. They are still unfinished, for a further pass to find.
+  bool has_moved_folders() const { return has_moved_folders_; }
+
  private:
-  // A file whose name a folder has in the copy.
-  struct Blocked {
-    TreeEntry source;
-    TreeEntry folder;  // that is to hold its copy
-  };
+  // What goes into an unfinished folder is hidden until that is finished, which looks again.
+  static void add_if_open(std::set<std::string>& paths, const TreeEntry& source,
+                          const TreeEntry& folder) {
+    if (!is_unfinished(folder.inode)) paths.insert(source.path);
+  }
+
+  Status look_at_walls(const std::set<std::string>& paths) {
+    return options_.verify_only || options_.dry_run ? Status() : walls_.look_again(paths);
+  }
+
+  // Last, and deepest first: filling a folder changes its time, and its mode may forbid it.
+  Status finish_folders() {
+    std::set<std::string> paths;
+    for (const Pair& folder : unfinished_folders_) {
+      if (is_unfinished(folder.copy.inode)) paths.insert(folder.source.path);
+    }
+    AHEAD_TRY(look_at_walls(paths));
+    for (auto folder = unfinished_folders_.rbegin(); folder != unfinished_folders_.rend();
+         ++folder) {
+      const Status stands = walls_.check(folder->source.path);
+      AHEAD_TRY(progress_.absorb(stands ? match_attributes(*folder) : stands));
+    }
+    return {};
+  }
 
   Status visit_folders(const std::vector<Pair>& group) {
-    AHEAD_TRY(list_both(from_, to_, group, [this](const Pair& folder, const auto&... listed) {
-      return progress_.absorb(this->visit_folder(folder.copy, listed...));
-    }));
+    std::set<std::string> paths;
+    for (const Pair& folder : group) add_if_open(paths, folder.source, folder.copy);
+    const auto visit = [&](const Pair& folder, const auto&... listed) -> Status {
+      AHEAD_TRY(look_at_walls(std::exchange(paths, {})));
+      const Status stands = walls_.check(folder.source.path);
+      return progress_.absorb(stands ? this->visit_folder(folder.copy, listed...) : stands);
+    };
+    AHEAD_TRY(list_both(from_, to_, group, visit));
     return fill_files();
   }
 
@@ -177,9 +130,7 @@ class Pass {
     uint64_t bytes = 0;
     for (Making& file : std::exchange(unfilled_, {})) {
       if (const Status filled = fill(file); !filled) {
-        AHEAD_TRY(progress_.absorb(filled));
-        first_links_.erase(link_key(file.source, file.folder));
-        if (file.old) AHEAD_TRY(progress_.absorb(to_.remove(file.folder, file.copy)));
+        AHEAD_TRY(give_up(file, filled));
         continue;
       }
       bytes += bytes_in(file.source.inode);
@@ -194,16 +145,34 @@ class Pass {
     return {};
   }
 
+  Status give_up(const Making& file, const Status& why) {
+    AHEAD_TRY(progress_.absorb(why));
+    first_links_.erase(link_key(file.source, file.folder));
+    return file.old ? progress_.absorb(to_.remove(file.folder, file.copy)) : Status();
+  }
+
   // A file replaces its older copy, and stops looking unfinished, only once its bytes are safe.
   Status finish_files() {
     if (!filled_.empty()) AHEAD_TRY(to_.barrier());
-    for (Making& file : std::exchange(filled_, {})) AHEAD_TRY(progress_.absorb(finish(file)));
+    std::set<std::string> paths;
+    for (const Making& file : filled_) add_if_open(paths, file.source, file.folder);
+    AHEAD_TRY(look_at_walls(paths));
+    for (Making& file : std::exchange(filled_, {})) {
+      if (const Status stands = walls_.check(file.source.path); !stands) {
+        AHEAD_TRY(give_up(file, stands));
+      } else if (file.changes_kind()) {
+        other_kinds_.push_back(std::move(file));
+      } else {
+        AHEAD_TRY(progress_.absorb(finish(file)));
+      }
+    }
     return {};
   }
 
   Status finish(Making& file) {
     if (file.old) {
       AHEAD_TRY(to_.rename(file.folder, file.copy, *file.old));
+      if (file.is_link || file.source.inode.is_folder()) return {};
       file.copy.path = file.old->path;
       note_first_link(file, file.folder);
     }
@@ -211,14 +180,17 @@ class Pass {
   }
 
   // A further name of a file that has been copied, unless that has failed.
-  Status link(const Making& name) {
+  Status link(Making name) {
     const auto first = first_links_.find(link_key(name.source, name.folder));
     if (first == first_links_.end()) return {};
     if (!name.old) return to_.link(name.folder, name.source.name(), first->second);
-    TreeEntry staged = first->second;
-    staged.path = name.folder.path_of(new_staging_name(name.source));
-    AHEAD_TRY(to_.link(name.folder, staged.name(), first->second));
-    return to_.rename(name.folder, staged, *name.old);
+    name.is_link = true;
+    name.copy = first->second;
+    name.copy.path = name.folder.path_of(new_staging_name(name.source));
+    AHEAD_TRY(to_.link(name.folder, name.copy.name(), first->second));
+    if (!name.changes_kind()) return finish(name);
+    other_kinds_.push_back(std::move(name));
+    return {};
   }
 
   void note_first_link(const Pair& file, const TreeEntry& folder) {
@@ -237,8 +209,10 @@ class Pass {
       if (!task_.is_excluded(source))
         AHEAD_TRY(progress_.absorb(visit(source, folder, copy ? copy.mapped() : nullptr)));
     }
-    for (const auto& [name, leftover] : std::exchange(leftovers_, {}))
-      AHEAD_TRY(progress_.absorb(to_.remove(folder, *leftover)));
+    for (const auto& [name, leftover] : std::exchange(leftovers_, {})) {
+      AHEAD_TRY(progress_.absorb(leftover->inode.is_folder() ? visit_extra(*leftover)
+                                                             : to_.remove(folder, *leftover)));
+    }
     for (const auto& [name, extra] : copies) AHEAD_TRY(progress_.absorb(visit_extra(*extra)));
     return {};
   }
@@ -269,7 +243,7 @@ class Pass {
   // What the source seems to have lost may have been renamed. So this comes once everything else is
   // saved, and not at all if something could not be copied.
   Status delete_surplus() {
-    if (extras_.empty()) return {};
+    if (extras_.empty() && other_kinds_.empty()) return {};
     if (progress_.problems() > 0) {
       progress_.warn("Nothing is deleted until all of the source can be copied.");
       return {};
@@ -287,10 +261,19 @@ class Pass {
     };
     for (const std::string& path : extras_)
       AHEAD_TRY(progress_.absorb(task_.surplus.remove(path, remove)));
-    progress_.begin("copying", {});
-    for (const auto& [source, folder] : blocked_)
-      AHEAD_TRY(progress_.absorb(visit(source, folder, nullptr)));
-    return fill_files();
+    for (Making& one : other_kinds_) {
+      if (one.old && one.source.inode.is_folder()) {
+        has_moved_folders_ = true;
+        std::erase_if(read_only_folders_,
+                      [&](auto& row) { return is_within(row.first, one.copy.path); });
+        std::erase_if(unfinished_folders_, [&](const Pair& folder) {
+          return is_within(folder.copy.path, one.copy.path);
+        });
+        AHEAD_TRY(progress_.absorb(to_.remove(one.folder, *one.old)));
+      }
+      AHEAD_TRY(progress_.absorb(finish(one)));
+    }
+    return {};
   }
 
   void announce(std::string_view change, const TreeEntry& copy) const {
@@ -327,32 +310,36 @@ class Pass {
       return {};
     }
     AHEAD_TRY(source.reached);
-    if (present) AHEAD_TRY(present->reached);
-    if (present && present->inode.is_folder() && !source.inode.is_folder() &&
-        !options_.verify_only && task_.surplus.goes_whole(present->path)) {
-      extras_.push_back(present->path);
-      blocked_.push_back({source, folder});
+    if (!present && is_kept_for_snapshots(source, folder)) {
+      if (!source.inode.is_symlink())
+        return Error{EEXIST, source.path + ": the volume's snapshots have that name"};
+      leave_out("a filer's snapshots", source);
       return {};
     }
+    if (present) AHEAD_TRY(present->reached);
     const auto linked = first_links_.find(link_key(source, folder));
     const TreeEntry* first_link = linked == first_links_.end() ? nullptr : &linked->second;
     Making file = {{source}, folder};
-    if (present) {
+    if (present && present->inode.is_folder() && !source.inode.is_folder() &&
+        !options_.verify_only && task_.surplus.goes_whole(present->path)) {
+      extras_.push_back(present->path);
+      file.old = *std::exchange(present, nullptr);
+    } else if (present) {
       const bool is_anothers = linked_copies_.contains({present->device, present->inode.ino});
       const Result<bool> fits = first_link    ? present->inode.ino == first_link->inode.ino
                                 : is_anothers ? false
                                               : is_start_of(*present, source);
       AHEAD_TRY(fits);
-      if (!*fits) {
-        AHEAD_TRY(may_replace(*present, source));
+      if (!*fits) AHEAD_TRY(may_replace(*present, source));
+      if (!*fits || (!first_link && is_strangers_attempt(present->inode, source.inode)))
         file.old = *std::exchange(present, nullptr);
-      }
     } else if (options_.verify_only) {
       return Error{ENOENT, source.path + ": it has no copy"};
     }
     file.is_new = !present;
     if (file.is_new) {
-      announce(file.old ? "replace" : "add", {folder.path_of(source.name()), source.inode});
+      announce(file.old && !file.old->inode.is_folder() ? "replace" : "add",
+               {folder.path_of(source.name()), source.inode});
       AHEAD_TRY(make_writable(folder));
     }
     if (first_link) {
@@ -363,6 +350,8 @@ class Pass {
     AHEAD_TRY(assign(file.copy, present ? *present : begin_copy(file)));
     if (!source.inode.is_folder()) return visit_file(std::move(file));
     progress_.advance({1});
+    walls_.note(source);
+    if (file.old && !options_.dry_run) other_kinds_.push_back(file);
     if (!file.is_new && !options_.verify_only)
       AHEAD_TRY(rights_.close_before_filling(source, file.copy));
     folders_.push_back(file);
@@ -389,11 +378,15 @@ class Pass {
     return {};
   }
 
-  Result<TreeEntry> begin_copy(const Making& file) {
+  Result<TreeEntry> begin_copy(Making& file) {
     const auto& [source, folder] = std::tie(file.source, file.folder);
-    if (!file.old || source.inode.is_folder()) {
-      if (file.old) AHEAD_TRY(to_.remove(folder, *file.old));
+    if (!file.old || (options_.dry_run && source.inode.is_folder()))
       return create_like(source, folder, source.name());
+    if (source.inode.is_folder()) {
+      const std::string name = staging_name_of_folder(source);
+      const auto start = leftovers_.extract(name);
+      file.is_new = !start;
+      return start ? *start.mapped() : create_like(source, folder, name);
     }
     const std::string stem = stem_for_version(source);
     if (const auto leftover = leftovers_.lower_bound(stem);
@@ -411,6 +404,12 @@ class Pass {
   bool is_own_attempt(const TreeEntry& copy, const TreeEntry& source) const {
     return is_unfinished(copy.inode) && copy.inode.uid == user_.uid && source.inode.is_file() &&
            !is_unfinished(source.inode);
+  }
+
+  // Its owner could read the rest as it went in.
+  bool is_strangers_attempt(const Inode& start, const Inode& source) const {
+    return start.is_file() && start.size < source.size && start.uid != user_.uid &&
+           start.uid != source.uid;
   }
 
   // An interrupted transfer leaves the start of a file. Any other shorter file merely differs.
@@ -500,9 +499,9 @@ class Pass {
     const auto [merged, replaces_a_value] =
         lay_over(*xattrs, options_.mirror ? those_in(*xattrs, *old) : *old);
     const bool same_xattrs = encode(merged) == encode(*old);
-    const bool same = same_xattrs && has.mode == wanted.mode && has.uid == wanted.uid &&
-                      has.gid == wanted.gid && has.mtime == wanted.mtime &&
-                      pair.copy.lists == attained.lists;
+    const bool same_rights =
+        have_same_owner_and_mode(has, wanted) && pair.copy.lists == attained.lists;
+    const bool same = same_xattrs && same_rights && has.mtime == wanted.mtime;
     if (options_.verify_only) {
       return same ? Status() : Error{EIO, pair.copy.path + ": its attributes differ"};
     }
@@ -517,6 +516,8 @@ class Pass {
       return Error{
           EEXIST, pair.copy.path + ": an extended attribute differs; --overwrite would replace it"};
     }
+    if (!options_.overwrite && !pair.is_new && !is_unfinished(has) && !same_rights)
+      AHEAD_TRY(to_.insist_on_rights(pair.copy));
     if (!same && !pair.is_new) announce("update", pair.copy);
     if (!same_xattrs) AHEAD_TRY(to_.set_xattrs(pair.copy, merged));
     return rights_.give_rights(pair.copy, attained);
@@ -528,6 +529,7 @@ class Pass {
   const Identity user_ = to_.user();
   const TransferOptions options_;
   CopyRights rights_{to_, options_.overwrite};
+  SourceWalls walls_{from_};
   Progress& progress_ = task_.progress;
   TransferReport report_;
   std::deque<Pair> folders_;
@@ -536,7 +538,8 @@ class Pass {
   // What an interrupted run has staged in the folder that is being visited.
   std::map<std::string_view, const TreeEntry*> leftovers_;
   std::vector<std::string> extras_;  // paths that this pass, too, has found only in the copy
-  std::vector<Blocked> blocked_;
+  std::vector<Making> other_kinds_;  // staged until what has their names may be deleted
+  bool has_moved_folders_ = false;
   std::map<std::string, TreeEntry> read_only_folders_;  // as they were, by path
   std::map<LinkKey, TreeEntry> first_links_;
   std::map<std::pair<dev_t, Ino>, dev_t> linked_sources_;  // with where the first copy of each is
@@ -564,7 +567,13 @@ Result<TransferReport> transfer(Tree& from, Tree& to, const TransferOptions& opt
   if (!options.verify_only) AHEAD_TRY(task.surplus.check_amount(options.max_delete));
   const auto run = [&](const char* phase, const TransferOptions& how) -> Result<TransferReport> {
     progress.begin(phase, *total);
-    Result<TransferReport> report = Pass(task, how).run();
+    Pass pass(task, how);
+    Result<TransferReport> report = pass.run();
+    if (report && pass.has_moved_folders()) {
+      progress.begin(phase, *total);
+      const TransferReport first = *std::exchange(report, Pass(task, how).run());
+      if (report) report->bytes_copied += first.bytes_copied, report->deleted += first.deleted;
+    }
     progress.end();
     if (!report || progress.problems() == 0) return report;
     return Error{EIO, concat(phase, " met ", format_count(progress.problems(), "problem"),

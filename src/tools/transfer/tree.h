@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,6 +15,14 @@
 
 namespace ahead::tools {
 
+// The names by which a folder of the share was found, from the last back to its volume's root.
+struct Way {
+  Ino folder{};
+  std::string name;
+  Ino leads_to{};
+  std::shared_ptr<const Way> before;
+};
+
 struct TreeEntry {
   std::string path;  // absolute
   Inode inode;       // on local disk, only what stat shows, and `has_xattrs`
@@ -24,6 +33,7 @@ struct TreeEntry {
   AccessLists lists;
   std::vector<std::string> narrowed;  // who has lost what as an NFSv4 list became these
   Status reached;                     // after an error, only its name and type are known
+  std::shared_ptr<const Way> way;  // on the share: to it if it is a folder, or else to its folder
 
   std::string_view name() const { return std::string_view(path).substr(path.rfind('/') + 1); }
   std::string path_of(std::string_view child) const { return std::filesystem::path(path) / child; }
@@ -41,12 +51,17 @@ inline bool is_unfinished(const Inode& inode) {
   return (inode.mode & 01777) == (inode.is_folder() ? kUnfinishedFolder : kUnfinishedFile);
 }
 
-// A file that is to replace another is put together under such a name, beside that one.
+// That needs no --overwrite, so nothing else may go in its place.
+inline bool replaces_an_attempt(const TreeEntry& file, const TreeEntry& old) {
+  return file.inode.is_file() && old.inode.is_file() && is_unfinished(old.inode);
+}
+
+// What is to replace something is put together under such a name, beside that.
 inline constexpr std::string_view kStagingPrefix = ".ahead-copying-";
 inline constexpr size_t kStagingDigits = 32;
 
 inline bool is_staged(const TreeEntry& entry) {
-  return !entry.inode.is_folder() && entry.name().starts_with(kStagingPrefix) &&
+  return entry.name().starts_with(kStagingPrefix) &&
          entry.name().size() == kStagingPrefix.size() + kStagingDigits;
 }
 
@@ -63,6 +78,8 @@ class Tree {
   virtual Result<TreeEntry> top() = 0;
   // Many at once, since on the share they cost one round trip together.
   virtual std::vector<Result<TreeEntries>> list(std::span<const TreeEntry> folders) = 0;
+  // The same inodes, as they are now.
+  virtual std::vector<Result<TreeEntry>> look_again(std::span<const TreeEntry> entries) = 0;
 
   // The root (fs/blocks.h) that the first `length` bytes of a file or symlink would have.
   virtual Result<Hash> root_of(const TreeEntry& file, uint64_t length) = 0;
@@ -82,6 +99,8 @@ class Tree {
   virtual Status rename(const TreeEntry& folder, const TreeEntry& file, const TreeEntry& old) = 0;
   virtual Status write(const TreeEntry& file, uint64_t offset, std::string_view bytes) = 0;
   virtual Status resize(const TreeEntry& file, uint64_t size) = 0;
+  // Fails, or has the next change of the entry fail, unless it still has the rights that it shows.
+  virtual Status insist_on_rights(const TreeEntry& entry);
   // In place of those that xattrs_of() gives.
   virtual Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) = 0;
   // False if the entry's file system has turned out to have no access lists.
@@ -95,6 +114,14 @@ class Tree {
   // Returns once every change is durable.
   virtual Status save() = 0;
 };
+
+inline Error replaced(const std::string& path) {
+  return {ESTALE, path + ": it was changed or replaced meanwhile"};
+}
+
+inline bool have_same_owner_and_mode(const Inode& one, const Inode& other) {
+  return one.mode == other.mode && one.uid == other.uid && one.gid == other.gid;
+}
 
 // Those that the share can hold, by name. `route` leads to the entry, and is followed to its end.
 Result<Xattrs> read_xattrs(const TreeEntry& entry, const std::string& route);

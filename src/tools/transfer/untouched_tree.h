@@ -20,6 +20,9 @@ class UntouchedTree : public Tree {
     if (!is_absent_) return tree_.list(folders);
     return {folders.size(), TreeEntries{}};
   }
+  std::vector<Result<TreeEntry>> look_again(std::span<const TreeEntry> entries) override {
+    return tree_.look_again(entries);
+  }
   Result<Hash> root_of(const TreeEntry& file, uint64_t length) override {
     return tree_.root_of(file, length);
   }
@@ -39,6 +42,7 @@ class UntouchedTree : public Tree {
   Status rename(const TreeEntry&, const TreeEntry&, const TreeEntry&) override { return {}; }
   Status write(const TreeEntry&, uint64_t, std::string_view) override { return {}; }
   Status resize(const TreeEntry&, uint64_t) override { return {}; }
+  Status insist_on_rights(const TreeEntry&) override { return {}; }
   Status set_xattrs(const TreeEntry&, const Xattrs&) override { return {}; }
   Status set_list(const TreeEntry&, ListKind, std::string_view) override { return {}; }
   Status set_attributes(const TreeEntry&, const Inode&) override { return {}; }
