@@ -2,10 +2,11 @@
 import pytest
 from harness.googletest import cases_of, run_case
 
-KNOWN_BUGS = {}
+KNOWN_BUGS = {"HolesOfOthers.CountingThemStallsNobodyElse/trigger": "seat3"}
 UNSANITIZED = (
     "OneUserCannotUseUpTheSharesNumbers",  # It makes millions of requests, which take a sanitized server too long.
     "QuestionsAboutAKeptLockStallNobodyElse/trigger",  # Its bound is in seconds, and the server's budget in units of work.
+    "CountingThemStallsNobodyElse/trigger",  # Its bound is in seconds too.
 )
 
 

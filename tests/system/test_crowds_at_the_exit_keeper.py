@@ -1,0 +1,27 @@
+"""One user of a shared host cannot hold up the starts and ends of the others' jobs."""
+import os
+import shutil
+import subprocess
+import time
+
+import pytest
+from harness import PYTHON, ROOT
+from test_job_socket import host, local_protocol_version  # noqa: F401
+from test_shared_host import ALICE, EVE, Login
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+@pytest.mark.unsanitized
+@pytest.mark.known_bug("seat5", controls=("control",))
+@pytest.mark.parametrize("dying", [1000, 0], ids=["dying", "control"])
+def test_one_users_dying_processes_hold_up_no_other_users_job(host, dying):  # noqa: F811
+    """P96. In the control her threads ask just as much, but none of her processes waits to end."""
+    Login(host, ALICE).run("true")
+    program = shutil.copy(ROOT / "tests/system/programs/crowd_at_the_exit.py", host.lab.scratch)
+    crowd = Login(host, EVE).start(f"cd /; {PYTHON} {program} {host.folder}/state {local_protocol_version()} {dying}",
+                                   stdin=subprocess.PIPE)
+    assert crowd.read_line() == "ready\n"
+    time.sleep(3)
+    seconds = Login(host, ALICE).run("true").seconds
+    crowd.finish()
+    assert seconds < 4

@@ -1,0 +1,115 @@
+"""Keys and signals that are meant for a job's command."""
+import contextlib
+import os
+import select
+import signal
+import time
+
+import pytest
+from harness import PYTHON, eventually, local
+from harness.stale import stat_of
+from harness.terminal import CONTROL_C, CONTROL_Z, Terminal
+from stream_rig import AHEAD, started
+
+IN_A_JOB_OR_NOT = pytest.mark.parametrize(
+    "launcher", [[AHEAD, "run", "--"], [AHEAD, "run", "--wait", "--"], []], ids=["job", "waiting", "control"])
+
+
+@contextlib.contextmanager
+def at_a_prompt(lab, office):
+    terminal = Terminal(["/bin/bash", "--norc", "-i"], office.mount, {"PS1": "prompt> ", "HOME": str(lab.scratch)})
+    try:
+        terminal.expect("prompt> ")
+        yield terminal
+    finally:
+        office.link("--heal"), os.close(terminal.master), os.waitpid(terminal.pid, 0)
+
+
+def counter_of(number):
+    """A command that prints a line when it is ready, and one for each such signal."""
+    return [*PYTHON.split(), "-c", f"""import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [{number:d}])
+while os.write(1, b"\\n"):
+    signal.sigwait([{number:d}])"""]
+
+
+def prints_a_line(job, seconds):
+    return bool(select.select([job.stdout], [], [], seconds)[0]) and job.stdout.read(1) == b"\n"
+
+
+@pytest.mark.known_bug("seat1", controls=("control-interrupt", "control-suspend", "control-line"))
+@pytest.mark.parametrize("key", [CONTROL_C, CONTROL_Z, "\n"], ids=["interrupt", "suspend", "line"])
+@pytest.mark.parametrize("launcher", [f"{AHEAD} run --", f"{AHEAD} run --wait --", f"{AHEAD} shell --", ""],
+                         ids=["run", "waiting", "shell", "control"])
+def test_keys_reach_a_command_that_makes_itself_a_groups_leader(lab, launcher, key):
+    """P1, P31. At a prompt `timeout` leads the foreground group already, so its setpgid(0, 0) changes nothing."""
+    (lab.scratch / "script").write_text("echo $$ >~/pid; echo ready; " + ("read x" if key == "\n" else "exec sleep 100"))
+    with at_a_prompt(lab, lab.client("office", "20ms")) as terminal:
+        terminal.type(f"{launcher} timeout 100 sh ~/script\n", "ready")
+        pid = int((lab.scratch / "pid").read_text())
+        try:
+            terminal.type(key)
+            assert terminal.shows("prompt> ", 10)
+            eventually(lambda: key != CONTROL_Z or stat_of(pid, pid)[0] == "T", 10)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.known_bug("seat6", controls=("control-TSTP", "control-CONT", "control-WINCH"))
+@pytest.mark.parametrize("name", ["TSTP", "CONT", "WINCH"])
+@IN_A_JOB_OR_NOT
+def test_a_signal_that_would_not_end_ahead_run_reaches_the_command(lab, launcher, name):
+    """P25."""
+    number = signal.Signals[f"SIG{name}"]
+    with started(lab.client("office", "20ms"), *launcher, *counter_of(number)) as job:
+        assert prints_a_line(job, 60)
+        job.send_signal(number)
+        assert prints_a_line(job, 10)
+
+
+@pytest.mark.known_bug("seat7", controls=("control",))
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGRTMIN], ids=["merging", "control"])
+def test_two_signals_to_the_group_do_not_arrive_as_three(lab, number):
+    """P25. The witness is paused, as if it had not had a core between the two."""
+    with started(lab.client("office", "20ms"), AHEAD, "run", "--", *counter_of(number)) as job:
+        assert prints_a_line(job, 60)
+        witness = int(eventually(lambda: local(f"pgrep -g {job.pid} -x group-witness", status=None).output))
+        os.kill(witness, signal.SIGSTOP)
+        eventually(lambda: stat_of(witness, witness)[0] == "T")
+        for _ in range(2):
+            os.killpg(job.pid, number)
+            assert prints_a_line(job, 60)
+            time.sleep(0.5)
+        os.kill(witness, signal.SIGCONT)
+        assert not prints_a_line(job, 4)
+
+
+@pytest.mark.lab(leases=False)  # Each name on the way then takes the mount a round trip.
+@pytest.mark.known_bug("seat8", controls=("control",))
+@pytest.mark.parametrize("folder", ["d/" * 12, "/"], ids=["share", "control"])
+def test_control_z_gives_the_prompt_back_if_the_link_is_cut_just_after_a_cd(lab, folder):
+    """P146, P151. The `cd` has been confirmed, and the command needs no server."""
+    office = lab.client("office", "20ms")
+    office.run(f"mkdir -p {folder}")
+    (lab.scratch / "script").write_text(f"cd /; echo ready; read x; cd {office.mount}; cd {folder}; echo there; read x")
+    with at_a_prompt(lab, office) as terminal:
+        terminal.type(f"{AHEAD} shell -- sh ~/script\n", "ready")
+        office.link("--rtt", "1s"), terminal.type("\n", "there"), office.link("--cut")
+        time.sleep(1), terminal.type(CONTROL_Z)
+        assert terminal.shows("Stopped", 10)
+
+
+@pytest.mark.known_bug("seat9", controls=("control",))
+@pytest.mark.parametrize("keys, text", [("abc\x04\x04", "abc"), ("a\x16\x03b\n\x04", "a\x03b\n"), ("abc\n\x04", "abc\n")],
+                         ids=["unfinished_line", "quoted_key", "control"])
+def test_keys_that_were_typed_ahead_are_edited_only_once(lab, keys, text):
+    """P1, P25."""
+    office = lab.client("office", "20ms")
+    script = f"until [ -e ~/typed ]; do sleep 0.1; done; {AHEAD} shell -- sh -c 'cat >file'; echo ended; sleep 60"
+    terminal = Terminal(["/bin/sh", "-c", script], office.mount, {"HOME": str(lab.scratch)})
+    try:
+        terminal.type(keys + "last", "last"), (lab.scratch / "typed").touch()
+        assert terminal.shows("ended", 10) and (office.mount / "file").read_text() == text
+    finally:
+        os.close(terminal.master), os.waitpid(terminal.pid, 0)
