@@ -1,0 +1,34 @@
+"""Ctrl-C means the same in a job that uses several volumes."""
+import os
+
+import pytest
+from harness import BIN, PYTHON, eventually
+from harness.terminal import CONTROL_C, Terminal
+from test_ended_jobs import has_no_batches
+
+WRITER = """import os, signal, sys, time
+signal.signal(signal.SIGINT, signal.SIG_DFL)
+file = os.open(sys.argv[1] + "/result", os.O_WRONLY)
+print("opened"), input(), open("header").read(), print("read"), input()
+os.write(file, b"new"), time.sleep(600)"""
+
+
+@pytest.mark.known_bug("down2", controls=("control",))
+@pytest.mark.lab(leases=False)  # so that the job's last verdict comes from the header's volume
+@pytest.mark.parametrize("place", ["volume", "folder"], ids=["another_volume", "control"])
+def test_a_write_from_before_control_c_is_saved_though_a_colleague_has_read_its_file(lab, place):
+    """P307: the late batch is sent again with its date as `alive_at`, and another volume's date counts as an overwrite."""
+    lab.volume("create", "volume")
+    ann, bob = lab.client("ann", "20ms"), lab.client("bob")
+    ann.plain(f"mkdir folder; echo old >{place}/result; echo text >header; cat {place}/result header")
+    (program := lab.scratch / "writer.py").write_text(WRITER)
+    terminal = Terminal([str(BIN / "ahead"), "shell", "bash", "--norc"], ann.mount, {"PS1": "ready> ", "HISTFILE": "/dev/null"})
+    terminal.expect("ready> ")
+    terminal.type(f"{PYTHON} {program} {place}\n", "opened\r"), terminal.type("\n", "read\r")
+    eventually(lambda: has_no_batches(ann))
+    ann.link("--rtt=2s"), terminal.type("\n")
+    eventually(lambda: not has_no_batches(ann))
+    (bob.mount / place / "result").read_text()
+    terminal.type(CONTROL_C, "ready> ")
+    ann.link("--rtt=20ms"), terminal.type("exit\n"), os.waitpid(terminal.pid, 0)
+    assert bob.plain(f"cat {place}/result").output == "new\n"
