@@ -1,0 +1,17 @@
+# A restart of the daemon rolled back a background process
+
+Bug: down10 (open)
+Found by: a tester of the core
+
+**How it showed.** The check of histories (harsh, seed 91404) found a bystander rolled back, in a job that said "a background process lost its
+daemon". Alone, a process that has outlived its command and has an unsaved change goes back at a restart of the daemon. While its command runs it does
+not.
+
+**Cause.** By reading: once any process of the job has taken an exit hold, `DyingProcesses::blame_the_dead` blames every process with a checkpoint
+after a restart, even if none was killed. A hold is also taken whenever the job has paused its dating.
+
+**Fix.** None yet. Let living processes take their holds again before the fence is lifted, and blame only those that have died.
+
+**Test.** `tests/system/test_bystanders_at_a_restart.py`.
+
+**Wrong guesses.** That an earlier process of 400 MiB would have taken a hold. That job was not rolled back.
