@@ -19,7 +19,6 @@ os.write(log, os.urandom(int(sys.argv[2])))
 os.rename("draft", "report") if sys.argv[3] == "rename" else write("report", b"text")"""
 
 
-@pytest.mark.known_bug("down1", controls=("control",))
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("words", ["log 3000000 rename", "logs/log 1 rename", "logs/log 1 write"],
                          ids=["slow_link", "paused_group", "control"])
