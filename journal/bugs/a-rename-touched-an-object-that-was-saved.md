@@ -12,9 +12,10 @@ have this bug. A record under load first showed one version of a file with two t
 for each file that was written after the renamed one. `BatchStamper::is_late` restamps it because a colleague has read that very file, even if the
 rename is not late. Nothing checks that others have not seen the saved time, nor that the guesses behind the file still hold.
 
-**Fix.** None yet. Move a carried time only if the rename itself was late, and never that of a file which another stream has read since it was saved.
-A colleague who edits the source without a look at the object is still exposed when the rename is late, so a carrier for a file that the rename does
-not publish should also repeat the guesses behind that file, and be dropped if they fail.
+**Fix.** A carried time moves only after a late rename: see [the same bug, as a record showed it](a-rename-moved-times-that-colleagues-had-seen.md),
+which also has the case that is left.
+
+**Cost.** None.
 
 **Test.** `tests/system/test_times_carried_by_a_rename.py`.
 

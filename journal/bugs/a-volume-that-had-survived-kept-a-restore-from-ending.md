@@ -10,7 +10,7 @@ backup refused the share as half restored, though all was there. Removing the ma
 **Cause.** `ShareRestore::run` in `src/tools/admin/restore.cc` cannot tell a survivor from a place that users have filled, passes it over, and so
 never comes to `remove_marker`. By the code, a lost volume inside the survivor is passed over too.
 
-**Fix.** A volume that the restore has not begun, which has the backup's number, and whose root is the backup's own at the same or a later version,
+**Fix.** A volume that the restore has not begun, which has the backup's number, and whose root is the backup's own and no older,
 has survived. It is kept, with a message, and the restore ends well. A root is known by its time of access, which no read moves. One that has been
 touched since is passed over as before.
 

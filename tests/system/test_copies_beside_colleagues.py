@@ -13,7 +13,7 @@ LARGE = "head -c 64M /dev/urandom >"
 
 @contextlib.contextmanager
 def held_up(lab, client, words, folder):
-    """Stops the command once it has put a name in `folder`. The slow link keeps it from getting past its large file until then."""
+    """Stops the command once it has put a name in `folder`. The slow link keeps it at its large file until then."""
     before = set(os.listdir(folder))
     client.link("--mbit", "2")
     job = lab.adopt(Job(f"exec {BIN}/ahead {words}", lab.scratch))

@@ -105,7 +105,7 @@ def test_the_nightly_backup_after_a_killed_restore_of_a_lost_volume_keeps_that_v
 
 
 def back_up_with_an_older_root(lab, client, before, after, is_older):
-    """The volume `teams/chip` is made after both scripts. The root volume's snapshot is from between them, or else from the end."""
+    """The volume `teams/chip` is made after both scripts. The root volume's snapshot is from between them, or from the end."""
     def take_snapshot():
         ahead(f"snapshot schedule {lab.folder} / daily --every 1d --keep 7")
         eventually(lambda: "daily." in ahead(f"snapshot list {lab.folder} /").output)

@@ -350,7 +350,7 @@ class ShareRestore {
     const auto link = reach_as_administrator(arguments_, id);
     AHEAD_TRY(link);
     const Inode& root = (*link)->welcome().root;
-    return root.atime == saved->atime && root.version >= saved->version;
+    return root.atime == saved->atime && root.ctime >= saved->ctime;
   }
 
   Result<Inode> root_in_backup(const BackupVolume& volume) const {
