@@ -3,7 +3,7 @@
 Bug: rest3
 Found by: the author of the fix for [busy files](a-busy-file-let-a-dead-clients-write-land.md)
 
-**How it showed.** Over a link of 3.8 s, a client truncated a file that a colleague kept writing, and was killed with its exit keeper. The colleague saved the file once more, and the truncation landed on that.
+**How it showed.** Over a link of 5.8 s, a client truncated a file that a colleague kept writing, and was killed with its exit keeper. The colleague saved the file once more, and the truncation landed on that.
 
 **Cause.** A batch that was good for over 15 s got no turn, so that a dead client could not stop the file for longer. After two refusals its client left out the date by which the sequencer tells a later save.
 

@@ -13,6 +13,9 @@ If a write is refused at `close` all the same, for a quota or a full disk, the n
 
 **Cost.** Under a quota, a round trip more for each file that is written in several calls, and for each line of a slow log. Such a write also waits in an outage. Within 64 MiB of a limit, each write takes a round trip.
 
+**What the first fix widened.** A caller that was killed while its write waited was let go at once, and the write could land on a later save after an outage. That had needed a nearly full quota, and now needed only a quota.
+Such a caller now leaves its write behind as it would at a `close`.
+
 **What remains.** A shell still goes on, and may remove an original, if the quota is newer than the client's last verdict, or the disks' reserve is half spent before the client hears that they are full, or a colleague takes over
 64 MiB during the last writes of a run. Only a round trip for every write would end that.
 

@@ -15,6 +15,10 @@ mode has lost every `x` since it started.
 None has been tried for the rest. `getcwd` would need a change to the kernel, or a lease on every folder above each working folder, which each move would have to wait for. The offset would need
 the file's end to be fetched and held before each append begins, and `EXDEV` a round trip more for each `rename` and `link`, since the daemon cannot tell whether the other path will leave the mount.
 
+For the offset, not even that would do. `generic_write_checks` fixes it from the kernel's own size before the daemon hears of the call. A WRITE's answer holds only a count, which may not exceed the bytes sent,
+and the device refuses an error that would restart the call. So only a lease could make either answer exact, and a client that is cut off cannot stop its kernel from answering once that has run out.
+The colleague's change would have to wait for the whole outage.
+
 The list of promises also said that `splice` and `sendfile` could split an append. They cannot append at all: Linux gives `EINVAL`, on any file system.
 
 **Cost.** One more round trip to truncate a file that has an `x` in its mode.

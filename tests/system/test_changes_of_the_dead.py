@@ -220,9 +220,9 @@ print(flush=True), os.ftruncate(file, 1)""")
     colleague.read_line()
     victims = [office.pid, exit_keeper(office)]
     caller = office.start_plain(f"exec {PYTHON} {program}", stdin=subprocess.PIPE)
-    caller.read_line(), office.link("--rtt=3800ms"), caller.tell()
-    caller.read_line(), time.sleep(8)  # at any other moment, it only shows less
+    caller.read_line(), office.link("--rtt=5800ms"), caller.tell()
+    caller.read_line(), time.sleep(12.2)  # at any other moment, it only shows less
     for victim in victims:
         os.kill(victim, signal.SIGKILL)
-    caller.finish(None), colleague.finish(), time.sleep(2)
+    caller.finish(None), colleague.finish(), time.sleep(3)
     assert centre.plain("cat result").output == "newest"

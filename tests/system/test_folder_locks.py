@@ -88,7 +88,7 @@ def test_a_folder_stays_locked_when_its_taker_leaves_it_to_a_child(lab):
 
 
 @pytest.mark.parametrize("before", [":", "flock 9", "flock 9; test -e lock"])
-@pytest.mark.parametrize("within", [":"])
+@pytest.mark.parametrize("within", [":", "flock 9"])
 def test_a_job_works_under_the_lock_on_a_folder_that_it_inherits(lab, before, within):
     office = lab.client("office")
     office.plain("mkdir lock")

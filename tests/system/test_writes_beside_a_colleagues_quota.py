@@ -2,7 +2,8 @@
 import subprocess
 
 import pytest
-from harness import ahead
+from harness import ahead, eventually
+from test_ended_jobs import has_no_batches
 from test_found_by_history import ASK, ask
 
 
@@ -33,3 +34,14 @@ def test_a_script_destroys_nothing_after_a_write_that_only_close_has_refused(lab
     assert ask(script, f'os.write({draft}, b"precious" * 100)') == "800"
     ann.link("--heal"), script.finish(), ann.plain(then, status=None)
     assert "precious" in ann.plain("cat *").output
+
+
+def test_a_waiting_write_whose_caller_is_killed_in_an_outage_lands_on_no_later_save(lab):
+    """P12."""
+    ann, bob = lab.client("ann"), lab.client("bob")
+    ahead(f"quota set {lab.folder} / 1GiB")
+    script = ann.start_plain("exec 3>result; echo; read; echo old >&3", stdin=subprocess.PIPE)
+    script.read_line(), eventually(lambda: has_no_batches(ann)), ann.link("--cut"), script.tell()
+    eventually(lambda: not has_no_batches(ann))
+    script.kill(), script.finish(None), bob.plain("echo new >result"), ann.link("--heal")
+    assert ann.plain("sync result; cat result").output == "new\n"

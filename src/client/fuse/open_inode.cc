@@ -215,7 +215,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     drain_if_guarded_otherwise(lock, guards);
   AHEAD_TRY(need_stream(lock));
   // From here on it is made. A caller that dies leaves it behind like any other unsaved write.
-  AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));
+  AHEAD_TRY(request.set_interruptible(waits ? Interruptible::no : Interruptible::if_killed));
   place_in_its_call(write, call);
   if (write.thread == 0) stale_pages.mend(write.offset, write.data);
 
@@ -223,6 +223,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   // The kernel takes that size by itself, and sees to the pages that the write goes through.
   if (write.paged) kernel_size.note_known(end_of(write));
   possible_sizes.note_write(end_of(write));
+  size_floor.note_possible(end_of(write));
   if (call_.left > 0) await_the_rest();
   write.time = share_.client().now();
   if (waits) write.receipt = nullptr;
@@ -233,7 +234,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   // Other clients may be waiting for this.
   const bool finishes_call = write.flags == Mutation::kContinues && write.append;
   if (write.barrier) unsent_.barriers.insert(std::exchange(write.barrier, nullptr));
-  unsent_.handles.insert(write.handle);
+  const HandleId handle = *unsent_.handles.insert(write.handle).first;
   unsent_.writers.insert(write.thread);
   unsent_.lineages.insert(std::exchange(write.lineage, {}));
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
@@ -263,7 +264,10 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   if (waits) {
     unsent_.is_awaited = true;
     const uint64_t losses = losses_;
-    drain(lock);
+    send_unsent();
+    lock.unlock();
+    await_own_write(request, handle);
+    lock.lock();
     if (losses_ != losses) return Error{loss_error_};
     if (const int refusal = std::exchange(lack_of_room_, 0)) {
       if (is_a_part) {

@@ -255,6 +255,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void cut_call_short();
   bool may_lack_room(const Write& write);
   bool drain_if_short_of_room(const Write& write);
+  void await_own_write(Request& request, HandleId through);
   void send_unsent();
   void send(Parcel& parcel, bool pipelined);
   void send_again();

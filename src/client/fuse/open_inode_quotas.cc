@@ -1,6 +1,7 @@
 // Which writes must wait for their verdict, because they may not fit in a quota, or on the servers'
 // disks.
 #include "client/fuse/open_inode.h"
+#include "client/fuse/request.h"
 #include "fs/holes.h"
 
 namespace ahead::client::mount {
@@ -42,6 +43,15 @@ bool OpenInode::drain_if_short_of_room(const Write& write) {
   drain(lock);
   lock.unlock();
   return may_lack_room(write);
+}
+
+// Its caller's close does not know of it yet. So a killed caller goes only as it would from there.
+void OpenInode::await_own_write(Request& request, HandleId through) {
+  if (const auto handle = request.mount.handles.find(uint64_t(through)))
+    request.note_unsaved(*handle);
+  std::ignore = request.set_interruptible(Interruptible::if_killed);
+  drain();
+  request.note_unsaved(nullptr);
 }
 
 }  // namespace ahead::client::mount

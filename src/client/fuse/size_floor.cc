@@ -10,12 +10,14 @@ namespace ahead::client::mount {
 void SizeFloor::note_given(uint64_t size) {
   const std::lock_guard lock(mutex_);
   least_ = std::min(least_, size);
+  most_ = std::max(most_, size);
 }
 
 void SizeFloor::note_given_at_open(HandleId opened, uint64_t size) {
   const std::lock_guard lock(mutex_);
   uint64_t& least = at_opens_.try_emplace(opened, size).first->second;
   least = std::min(least, size);
+  most_ = std::max(most_, size);
 }
 
 void SizeFloor::note_awake(HandleId opened) {
@@ -26,6 +28,7 @@ void SizeFloor::note_awake(HandleId opened) {
 void SizeFloor::note_seen(uint64_t size) {
   const std::lock_guard lock(mutex_);
   least_ = std::min(least_, size);
+  most_ = std::max(most_, size);
   is_known_ = true;
 }
 
@@ -40,6 +43,16 @@ bool SizeFloor::is_above(uint64_t offset) {
   const std::lock_guard lock(mutex_);
   return is_known_ && offset < least_ &&
          std::ranges::all_of(at_opens_, [&](const auto& open) { return offset < open.second; });
+}
+
+void SizeFloor::note_possible(uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  most_ = std::max(most_, size);
+}
+
+bool SizeFloor::is_beyond_all(HandleId through, uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  return (is_known_ || at_opens_.contains(through)) && offset > most_;
 }
 
 void PendingSizes::note(pid_t thread, Ino file, uint64_t size) {

@@ -36,10 +36,15 @@ class SizeFloor {
   void note_write(HandleId through, uint64_t end);
   bool is_above(uint64_t offset);
 
+  // An offset beyond every size that the kernel may have had gives the flag away too. The first is
+  // for the sizes that it takes by itself, as from a write.
+  void note_possible(uint64_t size);
+  bool is_beyond_all(HandleId through, uint64_t offset);
+
  private:
   std::mutex mutex_;
   bool is_known_ = false;  // nothing from before the file was opened can still lower it
-  uint64_t least_ = UINT64_MAX;
+  uint64_t least_ = UINT64_MAX, most_ = 0;
   std::map<HandleId, uint64_t> at_opens_;
 };
 
