@@ -21,6 +21,8 @@ constexpr size_t kNotReadingBytes = 8 * kSendBacklogBytes;
 constexpr size_t kAnswerOverheadBytes = 256;
 // What each connection may have unread even when its user is over budget.
 constexpr size_t kLeastUnreadBytes = 16 * kKiB;
+// Everybody's news waits while the change stream takes in a user's watches.
+constexpr size_t kMostQueuedWatchesOfUser = 500'000;
 
 std::string why_not(const Guidance& guidance) {
   return guidance.trouble.empty() ? "it is not the sequencer" : guidance.trouble;
@@ -80,6 +82,12 @@ bool may_be_costly(std::string_view message) {
   Decoder{message}(kind);
   if (kind == ToServer(DeduplicatedBatch{}).index()) return true;
   return message.size() > (is_a_batch(kind) ? kSmallMessageBytes : kTrivialMessageBytes);
+}
+
+bool is_one_watch_too_many(std::string_view message, const MemoryBudget::Watches& watches) {
+  uint32_t kind = 0;
+  Decoder{message}(kind);
+  return kind == ToServer(Watch{}).index() && watches.queued > kMostQueuedWatchesOfUser;
 }
 
 size_t bytes_beside_steps(std::string_view message) {
@@ -194,7 +202,8 @@ void ConnectionHandler::on_identity(const Result<Identity>& user) {
 void ConnectionHandler::receive(std::string bytes) {
   AHEAD_CHECK(!awaits_identity_);
   Ticket ticket = issue_ticket(bytes.size());
-  if (may_be_costly(bytes)) return receive_costly(std::move(bytes), std::move(ticket));
+  if (may_be_costly(bytes) || is_one_watch_too_many(bytes, *memory_->watches()))
+    return receive_costly(std::move(bytes), std::move(ticket));
   decode_and_dispatch(bytes, std::move(ticket));
 }
 
@@ -202,7 +211,8 @@ void ConnectionHandler::receive_costly(std::string bytes, Ticket ticket) {
   const Clock::time_point now = Clock::now();
   Clock::time_point due = memory_->rests_until();
   // A small message has not asked for memory, but a deduplicated batch may come to need much.
-  if (bytes.size() <= kSmallMessageBytes && memory_->is_exhausted())
+  if ((bytes.size() <= kSmallMessageBytes && memory_->is_exhausted()) ||
+      is_one_watch_too_many(bytes, *memory_->watches()))
     due = std::max(due, now + 10ms);
   const bool was_held = std::exchange(holding_a_message_, due > now);
   if (!holding_a_message_) {

@@ -8,6 +8,8 @@ namespace ahead::server {
 namespace {
 
 constexpr std::chrono::milliseconds kStuckRead(1000);
+// Beyond the first, on all their connections, each of a user's may watch only the second.
+constexpr size_t kMostWatchesOfUser = 2'000'000, kSureWatches = 1000;
 
 }  // namespace
 
@@ -173,7 +175,8 @@ void ConnectionHandler::subscribe(const Subscribe& wish, Ticket ticket) {
 void ConnectionHandler::begin_stream(SessionId session) {
   if (watcher_) return;
   subscribed_ = true;
-  watcher_.reset(new ChangeStream::Watcher{connection_, session, caller_->handles, caller_->user});
+  watcher_.reset(new ChangeStream::Watcher{connection_, session, caller_->handles, caller_->user,
+                                           memory_->watches()});
   watcher_->offer = [weak = weak_from_this()](const Message& news) {
     const auto self = weak.lock();
     if (!self || self->must_read_first()) return false;
@@ -192,13 +195,18 @@ void ConnectionHandler::end_stream() {
 
 void ConnectionHandler::watch(const std::vector<Ino>& folders) {
   if (!subscribed_) return;
+  const size_t most = memory_->watches()->all < kMostWatchesOfUser ? kMaxWatches : kSureWatches;
   std::vector<Ino> added;
+  bool has_told = false;
   for (const Ino folder : folders) {
     if (watched_.contains(folder)) continue;
     // At the limit it starts afresh, and the folders in use are soon watched again.
-    if (watched_.size() >= kMaxWatches) {
+    if (watched_.size() >= most) {
       if (watcher_) services_.changes.forget(watcher_);
-      watched_.clear();
+      // The client expects this only at kMaxWatches.
+      if (watched_.size() < kMaxWatches && !std::exchange(has_told, true))
+        send(encode(ToClient{Changes{.missed = true}}));
+      watched_ = {};
       added.clear();
     }
     watched_.insert(folder);

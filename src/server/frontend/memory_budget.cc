@@ -69,6 +69,10 @@ Clock::time_point MemoryBudget::Account::rests_until() const {
   return user_.paid_by - std::chrono::nanoseconds(kTimeSliceNanoseconds);
 }
 
+const std::shared_ptr<MemoryBudget::Watches>& MemoryBudget::Account::watches() const {
+  return user_.watches;
+}
+
 bool MemoryBudget::Account::is_exhausted() const {
   const std::lock_guard lock(budget_.mutex_);
   return user_.partial + user_.unanswered > budget_.limit_;

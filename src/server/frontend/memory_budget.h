@@ -32,6 +32,12 @@ class MemoryBudget {
   struct User;
 
  public:
+  // The folders that a user watches on all their connections, which the ChangeStream counts.
+  struct Watches {
+    std::atomic<size_t> all = 0;
+    std::atomic<size_t> queued = 0;  // of those, the ones that it has yet to take in
+  };
+
   // One connection's part of its user's budget. Safe on any thread.
   class Account {
    public:
@@ -54,6 +60,8 @@ class MemoryBudget {
     // The user's next costly message must wait until then.
     Clock::time_point rests_until() const;
 
+    const std::shared_ptr<Watches>& watches() const;
+
     bool is_exhausted() const;
     bool has_overdraft() const;
 
@@ -74,6 +82,7 @@ class MemoryBudget {
   struct User {
     size_t partial = 0, unanswered = 0;
     std::atomic<size_t> unsent = 0;
+    const std::shared_ptr<Watches> watches = std::make_shared<Watches>();
     const Account* overdrawn = nullptr;
     std::vector<Account*> waiting;
     Clock::time_point paid_by;  // when the time that it has taken will have been made up for

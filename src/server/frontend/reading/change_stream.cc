@@ -28,6 +28,8 @@ void ChangeStream::publish(std::vector<std::string> changes) {
 }
 
 void ChangeStream::watch(std::shared_ptr<Watcher> watcher, std::vector<Ino> folders) {
+  watcher->of_user->all += folders.size();
+  watcher->of_user->queued += folders.size();
   std::lock_guard lock(mutex_);
   if (!stopping_) inbox_.watches.emplace_back(std::move(watcher), std::move(folders));
   changed_.notify_one();
@@ -86,11 +88,17 @@ void ChangeStream::update_watches(const std::shared_ptr<Watcher>& watcher,
                                   const std::vector<Ino>& folders) {
   if (!folders.empty()) {
     watchers_.insert(watcher);
+    watcher->of_user->queued -= folders.size();
     for (const Ino folder : folders) {
-      if (audiences_[folder].insert(watcher.get()).second) watcher->folders.push_back(folder);
+      if (audiences_[folder].insert(watcher.get()).second) {
+        watcher->folders.push_back(folder);
+      } else {
+        watcher->of_user->all--;
+      }
     }
     return;
   }
+  watcher->of_user->all -= watcher->folders.size();
   for (const Ino folder : std::exchange(watcher->folders, {})) {
     const auto audience = audiences_.find(folder);
     audience->second.erase(watcher.get());

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "server/frontend/memory_budget.h"
 #include "server/frontend/reading/notification.h"
 #include "server/sequencer/change.h"
 #include "server/sequencer/counters.h"
@@ -29,6 +30,7 @@ class ChangeStream {
     SessionId session{};
     std::shared_ptr<Handles> handles;
     Identity user;
+    std::shared_ptr<MemoryBudget::Watches> of_user;
     std::function<bool(const Message&)> offer;  // sends it, unless its user has too much unread
     // The stream's own.
     std::vector<Ino> folders;
