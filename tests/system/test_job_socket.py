@@ -40,17 +40,24 @@ def test_random_messages_leave_the_daemon_serving(host, seed):
     assert Login(host, EVE).run("echo more >more; cat more").output == "more\n"
 
 
+def most_megabytes(host):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{host.pid}/status").read_text())[1]) // 1024
+
+
+def test_a_job_that_probes_a_volume_which_cannot_exist_is_refused(host):
+    """Each would get a link of its own, which dials the servers for ever."""
+    assert "cannot use what the job has sent" in random_job(host, "volume").finish().output
+
+
 @pytest.mark.parametrize("flood", ["halves", "statuses", "wants", "batches", "wishes", "outdated"])
 def test_many_sockets_of_one_user_share_one_budget(host, flood):
-    def most_megabytes():
-        return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{host.pid}/status").read_text())[1]) // 1024
     Login(host, EVE).plain("ls")
-    before, eve = most_megabytes(), random_job(host, flood)
+    before, eve = most_megabytes(host), random_job(host, flood)
     assert eve.read_line() == "connected\n", eve.errors
     host.link("--cut")
     eve.tell()
     assert eve.read_line() == "sent\n", eve.errors
-    assert most_megabytes() - before < 512
+    assert most_megabytes(host) - before < 512
     host.link("--heal")
     assert Login(host, ALICE).run("echo text >file; cat file").output == "text\n"
     eve.finish()

@@ -10,6 +10,8 @@ namespace {
 
 // Each message costs the servers an entry in their log.
 constexpr std::chrono::milliseconds kTimeToGather(50);
+// On a shared host, all users' jobs share one daemon's memory.
+constexpr size_t kMostWrittenByJobs = 800'000;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ void ClosedFiles::note_saved(Ino file, std::optional<Version> content) {
 void ClosedFiles::remove_writer(Ino file) {
   if (--files_.at(file).writers > 0) return;
   const File closed = files_.extract(file).mapped();
-  if (!closed.saved) return;
+  if (!closed.saved || closed.has_uncounted_writer) return;
   untold_[closed.is_by_job].push_back({file, *closed.saved, {}, wall_time().count()});
   if (untold_[0].size() + untold_[1].size() > 1) return;
   timer_.expires_after(kTimeToGather);
@@ -57,9 +59,18 @@ std::vector<Ino> ClosedFiles::note_batch(const Batch& batch, bool is_of_job) {
 
 void ClosedFiles::add_job(StreamId stream, Ino file) {
   Job& job = jobs_[stream];
-  if (job.written.insert(file).second) add_writer(file);
+  if (written_by_jobs_ == kMostWrittenByJobs && !job.written.contains(file)) {
+    files_[file].has_uncounted_writer = true;
+    return;
+  }
+  if (job.written.insert(file).second) add_writer(file), written_by_jobs_++;
   files_.at(file).is_by_job = true;
   job.seem_closed.erase(file);
+}
+
+void ClosedFiles::remove_job_as_writer(Ino file) {
+  written_by_jobs_--;
+  remove_writer(file);
 }
 
 void ClosedFiles::note_verdict(const std::vector<Ino>& files, const Verdict* verdict) {
@@ -80,7 +91,7 @@ void ClosedFiles::note_verdict(const std::vector<Ino>& files, const Verdict* ver
             jobs_, [&](const auto& one) { return one.second.written.contains(file); });
       if (job != jobs_.end() && job->second.written.erase(file) > 0) {
         job->second.seem_closed.erase(file);
-        remove_writer(file);
+        remove_job_as_writer(file);
       }
     }
     remove_writer(file);
@@ -98,7 +109,7 @@ void ClosedFiles::note_survey(StreamId stream, const OpenFiles& open) {
   if (open.is_saved_up_to_mark) {
     for (const Ino file : std::exchange(job.seem_closed, {})) {
       job.written.erase(file);
-      remove_writer(file);
+      remove_job_as_writer(file);
     }
   }
   if (open.is_mark) job.seem_closed = job.written, forget_open();
@@ -106,7 +117,7 @@ void ClosedFiles::note_survey(StreamId stream, const OpenFiles& open) {
 
 void ClosedFiles::end_job(StreamId stream) {
   if (const auto ended = jobs_.extract(stream)) {
-    for (const Ino file : ended.mapped().written) remove_writer(file);
+    for (const Ino file : ended.mapped().written) remove_job_as_writer(file);
   }
 }
 

@@ -33,7 +33,8 @@ class ClosedFiles {
   void note_verdict(const std::vector<Ino>& files, const Verdict* verdict);
   void note_survey(StreamId stream, const OpenFiles& open);
   void end_job(StreamId stream);
-  // The job counts as a writer of the file, as after a batch.
+  // The job counts as a writer of the file, as after a batch. The caller adds a writer of its own
+  // too. If too many are noted, there will be no news of the file.
   void add_job(StreamId stream, Ino file);
 
  private:
@@ -41,16 +42,20 @@ class ClosedFiles {
     size_t writers = 0;
     std::optional<Version> saved;
     bool is_by_job = false;
+    bool has_uncounted_writer = false;
   };
   struct Job {
     absl::flat_hash_set<Ino> written;
     absl::flat_hash_set<Ino> seem_closed;  // at its last mark, and not written since
   };
 
+  void remove_job_as_writer(Ino file);
+
   const Tell tell_;
   asio::steady_timer timer_;
   absl::flat_hash_map<Ino, File> files_;
   absl::flat_hash_map<StreamId, Job> jobs_;
+  size_t written_by_jobs_ = 0;         // in all their sets
   std::vector<ClosedFile> untold_[2];  // by File::is_by_job
 };
 

@@ -85,8 +85,17 @@ bool vet(const OutdatedInodes& some) {
   return some.inos.size() + some.handles.size() <= kInodesKeptOpenAtOnce;
 }
 
-// The others hold only numbers.
-bool vet(const auto&) { return true; }
+// Each volume that is named gets a link.
+bool vet(const AskLink& ask) { return !ask.probed || uint32_t(*ask.probed) < kMaxVolumes; }
+
+// Any numbers will do in these. A new kind of message does not compile until it has been thought
+// of.
+bool vet(const MoreInos&) { return true; }
+bool vet(const AskStatus&) { return true; }
+bool vet(const Warm&) { return true; }
+bool vet(const AskLock&) { return true; }
+bool vet(const OpenFiles&) { return true; }
+bool vet(const Mark&) { return true; }
 
 }  // namespace
 

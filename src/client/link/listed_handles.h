@@ -13,7 +13,8 @@ class ListedHandles {
  public:
   void add(const Facts& facts) {
     for (const Inode& inode : facts.inodes) {
-      if (inode.signature != 0) handles_[inode.ino] = {inode.ino, inode.version, inode.signature};
+      if (inode.signature != 0 && (handles_.size() < kMostHandles || handles_.contains(inode.ino)))
+        handles_[inode.ino] = {inode.ino, inode.version, inode.signature};
     }
   }
 
@@ -31,6 +32,9 @@ class ListedHandles {
   }
 
  private:
+  // On a shared host, all users share one daemon's memory.
+  static constexpr size_t kMostHandles = 4'000'000;
+
   absl::btree_map<Ino, SignedHandle> handles_;
 };
 

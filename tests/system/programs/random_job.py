@@ -1,4 +1,4 @@
-"""Speaks to a client daemon's socket as no job would: random_job.py FOLDER VERSION (SEED INODES... | FLOOD | readers)"""
+"""Speaks to a client daemon's socket as no job would: random_job.py FOLDER VERSION (SEED INODES... | FLOOD | volume | readers)"""
 import contextlib
 import os
 import random
@@ -166,6 +166,19 @@ def flood(how):
     print("sent", flush=True), sys.stdin.read()
 
 
+def added(tag, *parts):
+    """A field that a message has gained since its first release."""
+    return encode(0, tag, encode(*parts))
+
+
+def probe_impossible_volume():
+    """Prints all that the daemon then says."""
+    greet(daemon := connect())
+    daemon.sendall(frame(encode(ASK_LINK) + added(1, 1, 256)))
+    daemon.shutdown(socket.SHUT_WR)
+    print(daemon.makefile("rb").read())
+
+
 def outlive_readers():
     """Prints the lease readers of a job that stays, of the next, and of the first that is given a low number again."""
     def next_reader():
@@ -178,6 +191,8 @@ def outlive_readers():
 
 if sys.argv[3] == "readers":
     outlive_readers()
+elif sys.argv[3] == "volume":
+    probe_impossible_volume()
 elif sys.argv[3].isdigit():
     talk_at_random(int(sys.argv[3]), [*map(int, sys.argv[4:])])
 else:
