@@ -25,6 +25,14 @@ class Inventor {
     return value;
   }
 
+  // Of each of the variant's alternatives.
+  template <class Variant>
+  std::vector<Variant> one_of_each() {
+    std::vector<Variant> all(std::variant_size_v<Variant>);
+    for (size_t index = 0; index < all.size(); index++) invent(all[index], index);
+    return all;
+  }
+
   void operator()(auto&... values) { (invent(values), ...); }
   void require(bool) {}
 
@@ -33,6 +41,7 @@ class Inventor {
   std::vector<Hash> hashes;
   std::vector<std::string> names;
   std::vector<uint64_t> numbers;
+  std::vector<StreamId> streams;  // if there are none, they are among the numbers
 
  private:
   bool strays() { return below(256) == 255; }
@@ -47,6 +56,9 @@ class Inventor {
     }
   }
   void invent(Ino& ino) { ino = strays() ? Ino{make<uint64_t>()} : among(inos); }
+  void invent(StreamId& stream) {
+    stream = streams.empty() ? StreamId{make<uint64_t>()} : among(streams);
+  }
   void invent(Hash& hash) { hash = among(hashes); }
   void invent(std::string& text) {
     text = strays() ? data_.ConsumeRandomLengthString() : among(names);
@@ -74,7 +86,10 @@ class Inventor {
   }
   template <class... T>
   void invent(std::variant<T...>& choice) {
-    size_t left = below(sizeof...(T));
+    invent(choice, below(sizeof...(T)));
+  }
+  template <class... T>
+  void invent(std::variant<T...>& choice, size_t left) {
     ((left-- == 0 ? invent(choice.template emplace<T>()) : void()), ...);
   }
   template <class T>

@@ -338,6 +338,25 @@ class Site {
     return wish;
   }
 
+  // Of any kind and with every field, so that nothing new is left out.
+  void submit_any(Volume& volume, size_t user) {
+    ToServer message = inventor_.below(2) ? inventor_.make<ToServer>() : inventor_.make<Batch>();
+    // These two have turns of their own.
+    if (std::holds_alternative<Hello>(message) || std::holds_alternative<Request>(message)) return;
+    if (auto* const batch = std::get_if<Batch>(&message)) {
+      const Batch sound = invent_batch_for_file(id_of(volume), user);
+      std::tie(batch->stream, batch->id, batch->after, batch->steps, batch->leases) =
+          std::tie(sound.stream, sound.id, sound.after, sound.steps, sound.leases);
+      const auto near_now = [&] {
+        return Date{.time = time() + (Time(inventor_.below(16)) - 8) * kTick,
+                    .volume = id_of(volume)};
+      };
+      if (batch->alive_at) batch->alive_at = near_now();
+      if (batch->expires) batch->expires->date = near_now();
+    }
+    submit(volume, user, std::move(message));
+  }
+
   void fetch(Volume& volume, size_t user, const Request& request) {
     const Caller& caller = *volume.callers[user];
     Fetch fetch(volume.share, caller.user, *caller.handles, request.question, true);
@@ -370,6 +389,7 @@ class Site {
                             : Request{1, DeleteSnapshot{top, id}});
     }
     if (turn < 28) return exchange();
+    if (turn == 28) return submit_any(volume, user);
     for (size_t ticks = 1 + inventor_.below(8); ticks > 0; ticks--) pass_time();
   }
 
