@@ -12,4 +12,4 @@ Its client cannot foresee that, so it is told that it has missed news. The same 
 
 **Cost.** A farm under one account that watches more than that gets fewer hints, and so more rollbacks.
 
-**Test.** `OneAgainstAll.WatchesOnManyConnectionsTakeNoGreatMemory`.
+**Test.** `Resources.WatchesOnManyConnectionsTakeNoGreatMemory`.

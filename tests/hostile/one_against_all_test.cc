@@ -276,24 +276,6 @@ TEST(OneAgainstAll, RepeatedGuardsTakeNoGreatMemory) {
   expect_small_growth(before, server_bytes(lab, "VmHWM:"));
 }
 
-TEST(OneAgainstAll, WatchesOnManyConnectionsTakeNoGreatMemory) {
-  Lab lab;
-  lab.add_user("eve", "1003:1003");
-  const auto ann = lab.session("ann", "1001:1001"), bob = lab.session("bob", "1002:1002");
-  const uint64_t before = server_bytes(lab, "VmHWM:");
-  std::vector<std::unique_ptr<RawClient>> eves;
-  for (uint64_t number = 2; eves.size() < (kIsSanitized ? 25 : 120);) {
-    Watch watch;
-    while (watch.folders.size() < kMaxWatches - 1) watch.folders.push_back(Ino{number++});
-    RawClient& eve = *eves.emplace_back(lab.session("eve"));
-    eve.send(watch);
-    ASSERT_EQ(eve.ask(FetchSpace{}).error, 0);
-  }
-  bob->create(kRoot, "news", S_IFREG | 0644);
-  EXPECT_TRUE(ann->wait_until([&] { return ann->has_heard("news"); }));
-  expect_small_growth(before, server_bytes(lab, "VmHWM:"), kGiB);
-}
-
 // A batch may bring a floor of times with 1,024 authors, which takes the sequencer 10 KB.
 TEST(OneAgainstAll, FloorsOfEndedStreamsTakeNoGreatMemory) {
   Lab lab;

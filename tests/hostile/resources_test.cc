@@ -69,5 +69,23 @@ TEST(Resources, AUserWhoSendsMoreThanHisBudgetAtOnceIsOnlySlowed) {
   }
 }
 
+TEST(Resources, WatchesOnManyConnectionsTakeNoGreatMemory) {
+  Lab lab;
+  lab.add_user("eve", "1003:1003");
+  const auto ann = lab.session("ann", "1001:1001"), bob = lab.session("bob", "1002:1002");
+  const uint64_t before = resident_bytes(lab);
+  std::vector<std::unique_ptr<RawClient>> eves;
+  for (uint64_t number = 2; eves.size() < 120;) {
+    Watch watch;
+    while (watch.folders.size() < kMaxWatches - 1) watch.folders.push_back(Ino{number++});
+    RawClient& eve = *eves.emplace_back(lab.session("eve"));
+    eve.send(watch);
+    ASSERT_EQ(eve.ask(FetchSpace{}).error, 0);
+  }
+  bob->create(Ino::root, "news", S_IFREG | 0644);
+  EXPECT_TRUE(ann->wait_until([&] { return ann->has_heard("news"); }));
+  EXPECT_LT(resident_bytes(lab), before + kGiB);
+}
+
 }  // namespace
 }  // namespace ahead::hostile

@@ -4,6 +4,7 @@ from harness.googletest import cases_of, run_case
 
 KNOWN_BUGS = {"HolesOfOthers.CountingThemStallsNobodyElse/trigger": "seat3"}
 UNSANITIZED = (
+    "WatchesOnManyConnectionsTakeNoGreatMemory",  # A sanitizer keeps freed memory.
     "OneUserCannotUseUpTheSharesNumbers",  # It makes millions of requests, which take a sanitized server too long.
     "QuestionsAboutAKeptLockStallNobodyElse/trigger",  # Its bound is in seconds, and the server's budget in units of work.
     "CountingThemStallsNobodyElse/trigger",  # Its bound is in seconds too.

@@ -46,7 +46,7 @@ def most_megabytes(host):
 
 def test_a_job_that_probes_a_volume_which_cannot_exist_is_refused(host):
     """Each would get a link of its own, which dials the servers for ever."""
-    assert "cannot use what the job has sent" in random_job(host, "volume").finish().output
+    assert random_job(host, "volume").finish().output == "True False\n"
 
 
 @pytest.mark.parametrize("flood", ["halves", "statuses", "wants", "batches", "wishes", "outdated"])

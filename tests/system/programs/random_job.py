@@ -171,12 +171,15 @@ def added(tag, *parts):
     return encode(0, tag, encode(*parts))
 
 
-def probe_impossible_volume():
-    """Prints all that the daemon then says."""
-    greet(daemon := connect())
-    daemon.sendall(frame(encode(ASK_LINK) + added(1, 1, 256)))
-    daemon.shutdown(socket.SHUT_WR)
-    print(daemon.makefile("rb").read())
+def is_served_after_probing(volume):
+    """A status names the job's command."""
+    greet(daemon := connect(), b"prober")
+    daemon.sendall(frame(encode(ASK_LINK) + added(1, 1, volume)) + frame(encode(ASK_STATUS)))
+    heard = b""
+    with contextlib.suppress(ConnectionError):
+        while b"prober" not in heard and (more := daemon.recv(2**16)):
+            heard += more
+    return b"prober" in heard
 
 
 def outlive_readers():
@@ -192,7 +195,7 @@ def outlive_readers():
 if sys.argv[3] == "readers":
     outlive_readers()
 elif sys.argv[3] == "volume":
-    probe_impossible_volume()
+    print(*map(is_served_after_probing, (255, 256)))
 elif sys.argv[3].isdigit():
     talk_at_random(int(sys.argv[3]), [*map(int, sys.argv[4:])])
 else:
