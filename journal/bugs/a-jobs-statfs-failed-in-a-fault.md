@@ -1,0 +1,17 @@
+# A job's statfs failed in a restart or a long outage
+
+Bug: down11 (open)
+Found by: a tester of the core
+
+**How it showed.** In a record under faults, a job's `statfs` gave `ECONNABORTED` as its daemon was killed on a cut link. Alone, `fstatfs` does so
+too, and gives `EIO` once an outage outlasts the client's `patience`.
+
+**Cause.** By reading: the runtime's `statfs` waits for the job's steps to be confirmed, then makes the call on the mount, and hands its error to the
+program. With nothing to confirm, as under a lease or by descriptor, it meets the fault there.
+
+**Fix.** None yet. Start the call over after such an error, once the daemon and the servers are back, or ask over the daemon's socket. It changes
+nothing, so that is safe.
+
+**Test.** `tests/system/test_free_space_through_faults.py`.
+
+**Wrong guesses.** That only a later volume had it. The root volume has it too.
