@@ -72,8 +72,7 @@ def test_a_job_that_used_no_file_of_that_group_is_not_rolled_back(lab, directory
     assert job.finish().stats["processes_rolled_back"] == 0
 
 
-@pytest.mark.parametrize("named", [PROJECT - 64, pytest.param(PROJECT, marks=pytest.mark.known_bug("ucore3", race=True))],
-                         ids=["another", "the same"])
+@pytest.mark.parametrize("named", [PROJECT - 64, PROJECT], ids=["another", "the same"])
 def test_nor_is_one_that_tried_long_ago_to_give_a_file_to_a_group(lab, directory, named):  # noqa: F811
     fill(lab)
     alice, call = lab.client("alice", user=USER), 'open("public/own", "r+").write("mine")'

@@ -112,6 +112,8 @@ struct Settings {
   Identity user;
   // See AssumedGroups. A slot holds its group plus one, or 0 while it is free.
   std::atomic<uint64_t> groups_generation, named_groups[32], more_named_groups;
+  // No batch that begins after this has a guess of a call that named one.
+  std::atomic<uint64_t> groups_named_at;
   uint64_t max_undo;  // but this follows the client's other jobs
   Policies policies;
   bool patches_code;

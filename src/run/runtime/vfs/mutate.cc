@@ -119,15 +119,32 @@ bool is_own_long_write() REQUIRES_JOB_LOCK {
 }
 
 // Whether a file can be given to a group depends on no inode of that group.
+// Until a NamingCall ends, every batch counts on it.
 void note_named(uint32_t group) {
   Settings& settings = job().settings;
   if (group == settings.user.gid) return;
+  settings.groups_named_at = UINT64_MAX;
   const uint64_t entry = uint64_t{group} + 1;
   for (std::atomic<uint64_t>& slot : settings.named_groups) {
     if (uint64_t found = 0; slot.compare_exchange_strong(found, entry) || found == entry) return;
   }
   settings.more_named_groups |= bit_of_group(group);
 }
+
+// While such a call makes its last guesses, under the job's lock.
+class NamingCall {
+ public:
+  explicit NamingCall(bool names_a_group) : names_a_group_(names_a_group) {
+    if (names_a_group_) job().settings.groups_named_at = UINT64_MAX;
+  }
+  NamingCall(const NamingCall&) = delete;
+  ~NamingCall() {
+    if (names_a_group_) job().settings.groups_named_at = job().journal.tail();
+  }
+
+ private:
+  const bool names_a_group_;
+};
 
 // The group for the files that the process makes. After `newgrp` it is not the client's.
 std::optional<uint32_t> own_group() {
@@ -216,9 +233,11 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
   if (!insist && mutation.has(Mutation::kSetMtime) && job().overlay.is_mapped(mutation.ino))
     return kUseMount;
   const std::optional<uint32_t> group = mutation.verb == Verb::create ? own_group() : std::nullopt;
-  if (mutation.verb == Verb::set_attributes && mutation.has(Mutation::kSetGid))
-    note_named(mutation.gid);
+  const bool sets_group = mutation.verb == Verb::set_attributes && mutation.has(Mutation::kSetGid);
+  const std::optional<uint32_t> named = sets_group ? mutation.gid : group;
+  if (sets_group) note_named(mutation.gid);
   const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    const NamingCall call(named && *named != job().settings.user.gid);
     Description* const owner = mutation.verb == Verb::lock ? find_lock_owner(mutation) : nullptr;
     if (owner && owner->frozen_after) return require_offset(*owner);
     if (owner && owner->has_given_up_locks()) return kLocksAreKernels;

@@ -29,7 +29,8 @@ bool awaits_effects(const BatchRange& range) {
   return job().streams.holds_up(streamed);
 }
 
-AssumedGroups assumed_groups(uint64_t generation) {
+AssumedGroups assumed_groups(uint64_t generation, const BatchRange& range) {
+  if (job().settings.groups_named_at < range.after->at) return {generation};
   AssumedGroups assumed{generation, job().settings.more_named_groups};
   for (const uint64_t entry : job().settings.named_groups) {
     if (entry != 0) assumed.named.push_back(entry - 1);
@@ -130,7 +131,8 @@ bool Pipeline::send_recheck() {
   }
   if (recheck_->id != 0 || (unanswered_id_ != 0 && !has_failed_batch_)) return true;
   Batch message{parts_.stream, recheck_->id = ++last_id_, 0, recheck_->steps()};
-  message.assumed_groups = assumed_groups(pending_.front().groups_generation);
+  message.assumed_groups =
+      assumed_groups(pending_.front().groups_generation, pending_.front().range);
   message.hold = hold_for(round_trip_);
   recheck_->sent = hold_clock();
   parts_.account.rechecks++;
@@ -283,7 +285,7 @@ void Pipeline::send(Pending& batch, std::vector<JournalStep> all_steps) {
       may_revive ? std::unordered_set<Ino>() : dead_temporaries(batch.range, all_steps);
   const std::vector<JournalStep> steps = without_repeats(std::move(all_steps), batch.spoiled);
   Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id)};
-  message.assumed_groups = assumed_groups(batch.groups_generation);
+  message.assumed_groups = assumed_groups(batch.groups_generation, batch.range);
   add_date(batch, steps, message);
   const bool needs_hold = settle_guess_checks(batch.range);
   if (needs_hold && !warnings_.is_giving_way()) message.hold = hold_for(round_trip_);
@@ -303,7 +305,7 @@ void Pipeline::ask_for_narrow_hold(Pending& batch) {
   batch.hold_id = ++last_id_;
   Batch message{parts_.stream, batch.hold_id, std::exchange(unanswered_id_, batch.hold_id),
                 encode_steps(steps, nullptr, {}, false)};
-  message.assumed_groups = assumed_groups(batch.groups_generation);
+  message.assumed_groups = assumed_groups(batch.groups_generation, batch.range);
   message.hold = hold_for(round_trip_);
   probe::batch_sending(message.id, batch.range.boundary->at);
   parts_.send(std::move(message));
