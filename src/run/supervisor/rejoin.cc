@@ -62,6 +62,9 @@ Status settle_batches(const Parting& parting, Rejoined& joined) {
     if (reply->error == EPROTONOSUPPORT)
       return Error{
           EIO, "the client daemon has stopped, and the servers are too old to say what was saved"};
+    if (reply->error == EACCES)
+      return Error{EIO,
+                   "the client daemon has stopped, and the servers have forgotten what was saved"};
     if (reply->error) return Error{EAGAIN};
     last_saved = std::max(last_saved, reply->applied);
   }

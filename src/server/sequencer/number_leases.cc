@@ -8,7 +8,6 @@ namespace {
 // The bits above are kept for a snapshot and a volume.
 constexpr uint64_t kLeases = (uint64_t{1} << kSnapshotSlotShift) / kLeaseInos;
 constexpr Time kSinglesCountedFor = 60 * kSecond;
-constexpr FormatVersion kCountedNumbersVersion = 8;
 
 // Nothing stops an inode and a stream from having the same number, so they are recorded apart.
 Ino as_used_number(StreamId stream) {
@@ -141,10 +140,13 @@ void note_ended(StateCache& state, StreamId stream) {
   note_collected(state, as_used_number(stream));
 }
 
-bool is_private_to(StateCache& state, const InodeRow& row, StreamId stream) {
-  if (stream == StreamId{} || row.private_to != stream) return false;
+bool has_ended(StateCache& state, StreamId stream) {
   const UsedNumbersRow* const ended = state.find(used_numbers_key(as_used_number(stream)));
-  return !ended || !ended->has(as_used_number(stream));
+  return ended && ended->has(as_used_number(stream));
+}
+
+bool is_private_to(StateCache& state, const InodeRow& row, StreamId stream) {
+  return stream != StreamId{} && row.private_to == stream && !has_ended(state, stream);
 }
 
 }  // namespace ahead::server

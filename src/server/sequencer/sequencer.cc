@@ -290,7 +290,8 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
     if (stream && stream->uid == caller.user.uid)
       judgement.verdict.append_ends = find_append_ends(state_, *stream, batch);
     add_alone(counters_.batches_repeated, 1);
-  } else if ((stream && stream->fenced) || lost_a_guard(state_, caller, batch)) {
+  } else if ((stream ? stream->fenced : sessions_.may_be_forgotten_early(caller, batch.stream)) ||
+             lost_a_guard(state_, caller, batch)) {
     judgement.fenced = true;
     judgement.verdict.outcome = Outcome::failed;
     judgement.verdict.conflicts = {{0, ENOLCK}};

@@ -10,6 +10,8 @@ namespace {
 constexpr Time kTimeToReconnect = 3 * kSecond;
 // An older sequencer would leave a StreamRow::silent_for standing when its client came back.
 constexpr FormatVersion kNotedSilenceVersion = 12;
+// Of a user's sessions that have been gone for a lock's lease.
+constexpr size_t kMostAbandonedStreams = kMaxStreamsPerUser / 4;
 
 // Of rewriting a row with that many locks.
 void spend(size_t& budget, size_t locks) {
@@ -73,9 +75,19 @@ const Caller* Sessions::caller_of(uint32_t uid, SessionId session) const {
   return found == sessions_.end() ? nullptr : found->second.caller.get();
 }
 
+size_t Sessions::streams_of(uint32_t uid) const {
+  const auto count = stream_counts_.find(uid);
+  return count == stream_counts_.end() ? 0 : count->second;
+}
+
 bool Sessions::may_add_stream(const Caller& caller) const {
-  const auto count = stream_counts_.find(caller.user.uid);
-  return count == stream_counts_.end() || count->second < kMaxStreamsPerUser;
+  return streams_of(caller.user.uid) < kMaxStreamsPerUser;
+}
+
+// Those that were kept instead are younger, so the count stays high for as long as it would have
+// been remembered, under any sequencer.
+bool Sessions::may_be_forgotten_early(const Caller& caller, StreamId stream) const {
+  return streams_of(caller.user.uid) >= kMostAbandonedStreams / 4 && has_ended(state_, stream);
 }
 
 void Sessions::add_stream(const Caller& caller, StreamId stream) {
@@ -92,7 +104,8 @@ bool Sessions::end_stream(const Caller& caller, StreamId stream) {
 
 std::optional<uint64_t> Sessions::fence(const Caller& caller, StreamId stream) {
   const StreamRow* const found = state_.find(stream_key(stream));
-  if (found && found->uid != caller.user.uid) return std::nullopt;
+  if (found ? found->uid != caller.user.uid : may_be_forgotten_early(caller, stream))
+    return std::nullopt;
   // Its first batch may still be on its way, over a connection that is dead by now.
   const bool is_new = !found && may_add_stream(caller) &&
                       is_leased_to(state_, static_cast<uint64_t>(stream), caller.user.uid);
@@ -134,6 +147,7 @@ void Sessions::expire(Time now) {
   if (now >= next_expiry_) {
     next_expiry_ = now + lock_lease_ / 30;
     find_silent(now);
+    forget_surplus();
   }
   for (size_t budget = kLocksReleasedAtOnce; budget > 0 && !retiring_.empty();) {
     const auto next = retiring_.lower_bound({next_to_retire_, {}});
@@ -159,6 +173,28 @@ void Sessions::find_silent(Time now) {
     if (!forgotten && !lapses) continue;
     for (const StreamId stream : session.streams) {
       retiring_[{id.first, stream}] = forgotten ? Fate::erased : Fate::fenced;
+    }
+  }
+}
+
+void Sessions::forget_surplus() {
+  // Before that, the log does not note which streams have ended.
+  if (state_.find(share_key())->cluster_version() < kCountedNumbersVersion) return;
+  std::map<uint32_t, std::vector<const Session*>> abandoned;
+  for (const auto& [id, session] : sessions_) {
+    if (!session.caller && session.lapsed && streams_of(id.first) > kMostAbandonedStreams)
+      abandoned[id.first].push_back(&session);
+  }
+  for (auto& [uid, sessions] : abandoned) {
+    // Of those that this sequencer has never heard, the later have the higher numbers.
+    std::ranges::sort(sessions, std::greater(), [](const Session* session) {
+      return std::pair(session->heard, *session->streams.rbegin());
+    });
+    size_t count = 0;
+    for (const Session* session : sessions) {
+      for (const StreamId stream : session->streams) {
+        if (++count > kMostAbandonedStreams) retiring_[{uid, stream}] = Fate::erased;
+      }
     }
   }
 }

@@ -86,13 +86,15 @@ class Sessions {
   bool is_live(StreamId stream) const { return live_.contains(stream); }
   size_t streams() const { return live_.size(); }
   bool may_add_stream(const Caller& caller) const;
+  // Of a stream without a row. Its client may yet come back, and send a saved batch again.
+  bool may_be_forgotten_early(const Caller& caller, StreamId stream) const;
   // Notes that the stream has a row.
   void add_stream(const Caller& caller, StreamId stream);
   // Frees the stream's locks and erases its row. The rows of its locks may be more than one log
   // entry can hold, so this does a bounded part, and returns false if it must be called again.
   [[nodiscard]] bool end_stream(const Caller& caller, StreamId stream);
-  // Gives StreamRow::applied, which is final from now on. Nothing if the row is another user's,
-  // since 0 would say that the stream has saved nothing.
+  // Gives StreamRow::applied, which is final from now on. Nothing if the row is another user's
+  // or forgotten early, since 0 would say that the stream has saved nothing.
   std::optional<uint64_t> fence(const Caller& caller, StreamId stream);
   // Fences a stream that holds a lock on the file, if a folder above it now shuts its user out. Or
   // somebody who has left a project could keep its database locked for as long as they liked.
@@ -119,7 +121,10 @@ class Sessions {
 
   static Id id_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
   const Identity* remember(const Identity& user);
+  size_t streams_of(uint32_t uid) const;
   void find_silent(Time now);
+  // A daemon that ends leaves its streams behind, and they must not use up its user's share.
+  void forget_surplus();
   // Otherwise a dead holder would keep its locks for as long as elections follow each other.
   void note_silence(Session& session, Time silence, size_t& budget);
   void forget_silence(Session& session);

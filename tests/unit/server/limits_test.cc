@@ -161,5 +161,35 @@ TEST_F(LimitTest, AStreamIsRememberedForThirtyDaysOfSilence) {
   EXPECT_FALSE(store->latest().get(stream_key(ann.stream)));
 }
 
+TEST_F(LimitTest, TheStreamsOfEndedDaemonsMakeRoomAndNoneOfTheirBatchesIsAppliedTwice) {
+  sequencer->raise_version(kNewestVersion);
+  const Ino file = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "file", file)}));
+  const Batch saved = batch(ann, {append(file, "once")});
+  ASSERT_EQ(ask<Judgement>(ann, saved).verdict.outcome, Outcome::passed);
+  uint64_t daemons = 0;
+  const auto restart = [&] {
+    commit();
+    sequencer->disconnect(*ann.caller);
+    ann.caller = std::make_shared<Caller>(Caller{ann.identity});
+    ask<Welcome>(ann, Hello{.session = SessionId{++daemons}, .connection = 1});
+    pass_time(kMillisecond);
+  };
+  for (size_t streams = 1; streams < kMaxStreamsPerUser; streams++) {
+    if (streams % 5000 == 1) restart();
+    ann.stream = StreamId{++ann.next};
+    send(ann, batch(ann, {chmod(file, 0600)}));
+  }
+  restart();
+  ann.stream = StreamId{++ann.next};
+  ASSERT_EQ(error_of(ann, chmod(file, 0644)), EDQUOT);
+  for (int seconds = 0; seconds < 70; seconds++) pass_time(kSecond);
+  EXPECT_EQ(error_of(ann, chmod(file, 0644)), 0);
+
+  take_over();  // and the first daemon was only cut off
+  EXPECT_TRUE(ask<Judgement>(ann, saved).fenced);
+  EXPECT_EQ(ask<Reply>(ann, Request{2, FenceStream{Ino::root, saved.stream}}).error, EACCES);
+}
+
 }  // namespace
 }  // namespace ahead::server
