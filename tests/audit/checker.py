@@ -20,13 +20,19 @@ def _operation_of(token):
     return token.split("-")[3]
 
 
+def _died_with_its_daemon(job, locks, faults):
+    """A job outlasts that (P186), unless it is on the mount, takes locks, or had yet to begin."""
+    has_begun = "ready" in job.get("other_lines", ()) or job.get("chores")
+    return (any(fault["kind"].startswith("kill") and fault["target"] == job["client"] for fault in faults)
+            and (job["mode"] in plan.ON_THE_MOUNT or locks or not has_begun))
+
+
 def _failure(job, name, locks, faults, counts):
-    """Only its daemon's death, or losing a lock while cut off, may fail a job."""
     if job["hung"]:
         yield "hang", f"{name} ({job['mode']}) never ended: {job['errors']}"
     elif job["status"] == 0:
         return
-    elif job["killed"] or any(fault["kind"].startswith("kill") and fault["target"] == job["client"] for fault in faults):
+    elif job["killed"] or _died_with_its_daemon(job, locks, faults):
         counts["jobs killed, or with their daemon"] += 1
     elif locks and any(fault.get("silences") in (job["client"], "all") for fault in faults):
         counts["jobs fenced"] += 1

@@ -51,6 +51,8 @@ Result<std::unique_ptr<Gate>> Gate::start(const std::string& folder, bool is_sha
     if (!detach_mount(path)) break;
   }
   AHEAD_TRY(make_folder(path));
+  // While no daemon runs, every user must get as far as the link, and not be told "denied".
+  if (is_shared && ::chmod(path.c_str(), 0755) < 0) return system_error(path);
   if (::symlink(kGateLinks, (path + "/" + kGateLinks).c_str()) < 0 && errno != EEXIST)
     return system_error(path);
 
