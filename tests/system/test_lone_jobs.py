@@ -7,7 +7,6 @@ import pytest
 from controls import trigger
 from harness import eventually, local
 from harness.stale import await_rest
-from replica_rig import within
 from operator_rig import ends_within
 from test_ended_jobs import has_no_batches
 
@@ -62,12 +61,9 @@ def test_a_job_that_is_alone_on_the_share_is_not_rolled_back_by_a_new_sequencer(
     assert job.finish().stats["processes_rolled_back"] == 0
 
 
-@pytest.mark.known_bug("known18", controls=["control"])
 @trigger("killed")
 def test_tmpdir_stays_if_a_farm_job_may_have_inherited_it(lab, case):
-    """P145. The job has written the folder's path to the share, and is then killed with its process group. Only a living
-    supervisor knows of that: the other two callers of clean_up() (wire/local/redo_replay.cc, run/supervisor/start/front.cc)
-    keep nothing."""
+    """P145. The job has written the folder's path to the share, and is then killed with its process group."""
     office = lab.client("office")
     for _ in range(1 if case == "control" else 12):  # a kill does not always cost the folder
         job = office.start("echo $TMPDIR >environment; echo ready; read", stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
@@ -75,5 +71,5 @@ def test_tmpdir_stays_if_a_farm_job_may_have_inherited_it(lab, case):
         job.tell() if case == "control" else job.kill()
         job.finish(None)
         folder = office.plain("cat environment").output.strip()
-        within(5, lambda: not os.path.exists(folder))
+        eventually(lambda: not os.path.exists(f"{folder.removesuffix('/job/tmp')}/redo"))  # it has been cleaned up
         office.plain("TMPDIR=$(cat environment) mktemp")

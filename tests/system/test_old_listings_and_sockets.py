@@ -1,5 +1,6 @@
 """What a job keeps from earlier: a folder's listing, and a socket that it has bound on the share."""
 import pytest
+from harness import PYTHON
 from restart_rig import pausing_python, restart_daemon, start_ready
 from test_mappings_in_outages import go_on
 
@@ -25,7 +26,6 @@ pause(), print(len(list(places_after(place))))"""), *flags)
     assert go_on(job).output == "0\n", job.errors
 
 
-@pytest.mark.known_bug("keep8", controls=("control",))
 @pytest.mark.parametrize("ending", ["stop", "kill", "control"])
 def test_a_job_reaches_its_own_socket_on_the_share_after_a_restart(lab, ending):
     """P186. The kernel knows the listener by its inode on the dead mount."""
@@ -35,3 +35,23 @@ server.bind("socket"), server.listen(), pause()
 socket.socket(socket.AF_UNIX).connect("socket")"""))
     restart_daemon(office, ending)
     assert go_on(job).status == 0, job.errors
+
+
+LISTENERS = """server, datagrams = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+server.bind("draft"), server.listen(), os.chmod("draft", 0o600), os.rename("draft", "socket")
+datagrams.bind("datagrams"), pause()
+print(server.accept()[0].recv(9), datagrams.recv(9), datagrams.recv(9))"""
+CALLER = """import socket
+stream, datagrams = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+stream.connect("socket"), stream.send(b"1"), datagrams.sendto(b"2", "datagrams")
+datagrams.sendmsg([b"3"], [], 0, "datagrams")"""
+
+
+@pytest.mark.known_bug("keep8", controls=("a job",))
+@pytest.mark.parametrize("caller", ["run", "plain"], ids=["a job", "on the mount"])
+def test_a_later_program_reaches_a_jobs_sockets_after_two_restarts(lab, caller):
+    office = lab.client("office")
+    job = start_ready(office, pausing_python(lab, LISTENERS))
+    restart_daemon(office, "kill"), restart_daemon(office, "stop")
+    getattr(office, caller)(f"{PYTHON} -c '{CALLER}'")
+    assert go_on(job).output == "b'1' b'2' b'3'\n"

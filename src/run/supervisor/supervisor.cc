@@ -390,6 +390,10 @@ void Supervisor::receive_sinks() {
       continue;
     }
     const JobLock lock;
+    if (delivery.is_bound_socket) {
+      bound_sockets_.keep(Fd(fd));
+      continue;
+    }
     *delivery.slot = fd;
     job().sinks.arrivals.notify();
   }

@@ -7,6 +7,7 @@
 
 #include "run/policy/cuts.h"
 #include "run/supervisor/batches/pipeline.h"
+#include "run/supervisor/bound_sockets.h"
 #include "run/supervisor/command_news.h"
 #include "run/supervisor/daemon_line.h"
 #include "run/supervisor/hand_overs.h"
@@ -90,6 +91,7 @@ class Supervisor {
   Pipeline pipeline_;
   Interrupts interrupts_{pipeline_};
   HandOvers hand_overs_;
+  BoundSockets bound_sockets_;
 
   Time round_trip_;
   CutTimer cuts_{options_.policies};

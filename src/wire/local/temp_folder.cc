@@ -105,11 +105,19 @@ Status TempPlace::open() const {
   return {};
 }
 
+void TempPlace::keep() const {
+  const std::string above = is_guarded() ? hidden() : shown();
+  if (struct stat status; ::lstat(above.c_str(), &status) == 0)
+    ::chmod(above.c_str(), status.st_mode | S_ISVTX);
+}
+
 void TempPlace::clean_up(bool keeps_folder) const {
   // The last three are left if open() was cut short.
   for (const std::string& file : {hidden(), way(), redo(), door(), spare_name(*this)})
     ::unlink(file.c_str());
-  if (keeps_folder) return;
+  if (struct stat above;
+      keeps_folder || (::lstat(shown().c_str(), &above) == 0 && above.st_mode & S_ISVTX))
+    return;
   for (const std::string& folder : {shown() + kFolder, shown(), path}) ::rmdir(folder.c_str());
 }
 

@@ -61,6 +61,9 @@ struct TempPlace {
   Status open() const;
   // Once it is open and the job has ended. Whatever the job has left in its folder stays.
   void clean_up(bool keeps_folder = false) const;
+  // From now on the folder stays even if it is empty, whoever cleans up. The mark is the sticky
+  // bit of the folder above it.
+  void keep() const;
 
   std::string path;
 };

@@ -8,6 +8,7 @@
 #include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/epoll.h"
+#include "run/runtime/syscalls/former_sockets.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
@@ -22,8 +23,10 @@
 #include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/effects.h"
+#include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/streams.h"
+#include "run/state/mount_errors.h"
 
 namespace ahead::run {
 namespace {
@@ -52,13 +55,29 @@ long prepare_path(const char* path, const Target& target) {
 }
 
 // Readies the file system for a call that reaches an existing socket.
-long prepare_address(long pointer, size_t length) {
+long prepare_address(long pointer, size_t length, Ino& on_share) {
   SocketPath path;
   if (!read_socket_path(pointer, length, path)) return 0;
   // Every look-up of a user first tries a daemon that is seldom there. That need not wait.
   Target target;
   AHEAD_PASS(find(AT_FDCWD, path, 0, target));
+  if (target.in_share && S_ISSOCK(target.inode.mode)) on_share = target.inode.ino;
   return prepare_path(path, target);
+}
+
+// Makes that call, which takes the address and its length.
+long reach(Ino on_share, const void* address, socklen_t length, auto call) {
+  const long result = call(address, length);
+  if (on_share == Ino::none) return result;
+  if (is_daemons_end(result)) {
+    const uint32_t restarts = program().restarts_followed;
+    await_mount(on_share);
+    return job().daemon.restarts == restarts ? result : kRestart;
+  }
+  sockaddr_un former;
+  return result == -ECONNREFUSED && find_former_socket(on_share, former)
+             ? call(&former, sizeof former)
+             : result;
 }
 
 // From now on somebody outside may be able to tell when the socket is closed.
@@ -74,9 +93,11 @@ long bind_to_path(const SyscallArgs& call, const char* path) {
   AHEAD_PASS(resolve_name(AT_FDCWD, path, target));
   AHEAD_PASS(prepare_path(path, target));
   note_peer(static_cast<int>(call.arguments[0]));
-  return !target.in_share && is_own_or_declared(target.zone)
-             ? change_names_now(std::array{&target}, call, "a socket")
-             : pass(call, "", "a socket");
+  if (!target.in_share && is_own_or_declared(target.zone))
+    return change_names_now(std::array{&target}, call, "a socket");
+  AHEAD_PASS(pass(call, "", "a socket"));
+  if (target.in_share) keep_bound_socket(path);
+  return 0;
 }
 
 // Sender and receiver go on to share one offset, which must therefore be the kernel's.
@@ -199,14 +220,21 @@ long sys_bind(const SyscallArgs& call) {
 
 long sys_connect(int fd, const sockaddr* address, socklen_t length) {
   AHEAD_PASS(require_socket(fd));
-  AHEAD_PASS(prepare_address(as_word(address), length));
+  Ino on_share{};
+  AHEAD_PASS(prepare_address(as_word(address), length, on_share));
   note_peer(fd);
-  if (readable(&address->sa_family) && address->sa_family != AF_UNIX)
-    job().may_have_passed_on_environment = true;
+  if (readable(&address->sa_family) && address->sa_family != AF_UNIX &&
+      !job().may_have_passed_on_environment.exchange(true)) {
+    const JobLock lock;
+    job().wakeups.supervisor = true;
+  }
   // With AF_UNSPEC this drops a connection and its input.
   if (readable(&address->sa_family) && address->sa_family == AF_UNSPEC)
     limit_socket(fd, TcpSocket::Freedom::none);
-  return await_true_input(fd) ?: connect_and_offer(fd, address, length);
+  AHEAD_PASS(await_true_input(fd));
+  return reach(on_share, address, length, [&](const void* to, socklen_t size) {
+    return connect_and_offer(fd, static_cast<const sockaddr*>(to), size);
+  });
 }
 
 long sys_listen(int fd, int backlog) {
@@ -225,15 +253,22 @@ long sys_sendto(const SyscallArgs& call) {
       own != kUseMount)
     return own;
   AHEAD_PASS(require_socket(fd));
-  AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5])));
-  return use_socket(call, a[3] & MSG_DONTWAIT);
+  const auto length = static_cast<socklen_t>(a[5]);
+  Ino on_share{};
+  AHEAD_PASS(prepare_address(a[4], length, on_share));
+  return reach(on_share, reinterpret_cast<void*>(a[4]), length,
+               [&](const void* to, socklen_t size) {
+                 return use_socket(syscall_args(SYS_sendto, fd, a[1], a[2], a[3], to, size),
+                                   a[3] & MSG_DONTWAIT);
+               });
 }
 
 long sys_sendmsg(int fd, const msghdr* message, int flags) {
   if (const long own = send_own_message(fd, message, flags); own != kUseMount) return own;
   AHEAD_PASS(require_socket(fd));
   if (!readable(message)) return -EFAULT;
-  AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen));
+  Ino on_share{};
+  AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen, on_share));
   alignas(cmsghdr) char control[2048];  // more than the most descriptors that one message takes
   msghdr copy = *message;
   if (copy.msg_controllen > sizeof control) return -ENOBUFS;
@@ -244,7 +279,10 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
   AHEAD_PASS(for_each_passed({control, copy.msg_controllen}, to_real, [&](int& passed) {
     return make_passable(passed) ?: pidfds.exchange(passed);
   }));
-  return use_socket(syscall_args(SYS_sendmsg, fd, &copy, flags), flags & MSG_DONTWAIT);
+  return reach(on_share, copy.msg_name, copy.msg_namelen, [&](const void* to, socklen_t size) {
+    copy.msg_name = const_cast<void*>(to), copy.msg_namelen = size;
+    return use_socket(syscall_args(SYS_sendmsg, fd, &copy, flags), flags & MSG_DONTWAIT);
+  });
 }
 
 // Each message may pass descriptors, or name a socket by its path.

@@ -128,6 +128,7 @@ void TempGuard::hear_knock() {
 }
 
 void TempGuard::advance() {
+  keep_if_passed_on();
   const LocalDisk& local = job().local;
   if (local.temp_state == TempState::guarded) {
     if (local.temp_latch == TempLatch::ajar)
@@ -201,10 +202,17 @@ bool TempGuard::hand_back(bool has_job_ended, Time now) {
   return now - handed_back_at_ > kLongestHandBack;
 }
 
-void TempGuard::look_for_name_in(std::string_view bytes) const {
+void TempGuard::look_for_name_in(std::string_view bytes) {
   if (!place_ || job().may_have_passed_on_environment) return;
   if (::memmem(bytes.data(), bytes.size(), place_->path.data(), place_->path.size()))
     job().may_have_passed_on_environment = true;
+  keep_if_passed_on();
+}
+
+// If we are killed, it is the daemon or `ahead run` that cleans up.
+void TempGuard::keep_if_passed_on() {
+  if (place_ && job().may_have_passed_on_environment && !std::exchange(is_kept_, true))
+    place_->keep();
 }
 
 void TempGuard::end() {

@@ -45,7 +45,7 @@ class TempGuard {
   // is worth waiting for that to be opened, though processes that were left behind hold it up.
   bool hand_back(bool has_job_ended, Time now);
   // For what is about to be saved on the share, such as a script for the farm.
-  void look_for_name_in(std::string_view bytes) const;
+  void look_for_name_in(std::string_view bytes);
   // All of the job's changes have been made. An empty folder stays if a farm job may have inherited
   // it.
   void end();
@@ -56,10 +56,12 @@ class TempGuard {
   void leave_ajar();
   void shut_unless_needed();
   void open();
+  void keep_if_passed_on();
 
   std::optional<TempPlace> place_;
   std::optional<RedoLog> log_;
   Fd door_;
+  bool is_kept_ = false;
   std::string gate_;  // the link there
   Position opens_after_ = 0;
   Time handed_back_at_ = 0;
