@@ -14,7 +14,7 @@ jobs pass the test.
 **Cause.** From reading: `mapped_apart()` (`wire/protocol/locks.cc`) needs both locks to have `kMapped`, which is set only if the file is mapped when the lock
 is asked for. A later `mmap` changes nothing. Only SQLite's byte 128 is treated specially. Pages are saved whole.
 
-**Fix.** In part, all in the sequencer (`server/sequencer/mapped_locks.h`).
+**Fix.** First in the sequencer (`server/sequencer/mapped_locks.h`).
 
 - A marked lock keeps out another machine's first lock on any part of the file. LMDB's first opener weakens its lock after it has mapped the file, which marks it.
 - A shared lock that joins a marked one on its machine is marked too, since LMDB's later openers may never lock again. No mount may begin to keep a lock beside a marked one.
@@ -23,12 +23,17 @@ is asked for. A later `mmap` changes nothing. Only SQLite's byte 128 is treated 
 
 **Cost.** LMDB serves one machine at a time, or one user of a shared host. A program that never maps the file also waits for another machine's mapper.
 
-**What remains.** A holder that has not asked for a lock since it mapped the file has no mark. A lock that another machine had before the mark does not conflict, since
-two SQLite connections would then refuse each other. An election within those 10 s forgets the loss.
+**The rest of the fix.** A holder that has not asked for a lock since it mapped the file has no mark, and a lock that another machine had before the mark does not conflict, since two SQLite connections would
+then refuse each other. So once parts of a file are locked on a machine, its mount copies each page as it gives it, and saves only the bytes that differ (`client/fuse/user_pages.h`, which did so for a shared host).
+After a refusal the copy is forgotten, or the same store would seem to be none.
 
-**What was weighed.** FUSE tells of no `mmap`. Cached pages are not read again, and a READ that took a lock would hold a page for which another taker's drop waits.
-To save only the bytes that were stored needs a copy of every page as it was given, which is the likeliest way on.
+**What that cost.** Each run of changed bytes is a write of its own, and one page's may go in two batches. The file's pages are dropped whenever its user has over 32 MiB of copies.
 
-**Test.** `tests/system/test_locks_beside_mappings.py`, also with LMDB itself. What remains is its expected failure.
+**What remains.** An election within those 10 s forgets the loss.
+
+**What was weighed.** Marking the lock at the first page does nothing if both machines lock before either maps. FUSE tells of no `mmap`, and a READ that took a lock would hold a page for which another taker's drop waits.
+Files without such locks keep whole pages: nothing refreshes those before a store, so a byte that equals the stale one would be left out.
+
+**Test.** `tests/system/test_locks_beside_mappings.py`, also with LMDB itself.
 
 **Wrong guesses.** Python's `lmdb` seemed to show that LMDB is safe. It begins a read as it opens a database, whose lock is refused on the second machine.

@@ -9,7 +9,7 @@ A job that was alone on the share ended too, if it had grown the file with `ftru
 **Cause.** Read, not confirmed. `copy_stores()` in `src/run/runtime/mm/dead_mount.cc` cannot tell a stale page from stores, and ends the job if any page differs and the file's time has changed.
 In the lone case the failed write-back has cleaned the page. Which of the three conditions then ends the job was not traced.
 
-**Fix.** None yet. Track which pages have been stored to since they were last saved, copy only those, and drop the rest.
+**Fix.** The daemon [notes what each page was given with](a-restart-ends-some-writable-mappers.md), so the job knows its stores.
 
 **Test.** `test_a_mapper_outlasts_a_restart_during_which_a_colleague_writes` and `test_a_lone_mapper_outlasts_a_restart_while_it_unmaps`, in
 `tests/system/test_shared_files_across_restarts.py`.

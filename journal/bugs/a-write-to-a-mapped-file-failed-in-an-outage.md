@@ -9,8 +9,14 @@ the test.
 
 **Cause.** From reading: `ShareOps::store()` (`run/runtime/syscalls/file_ops.cc`) uses `outlast_outage()` only for `pwrite`.
 
-**Fix.** None yet. Make a `write` at a known offset a `pwrite`. An append cannot be made twice, so it should be one of the job's own changes.
+**Fix.** In `run/runtime/syscalls/mount_writes.cc`. A `write` that fails has not moved the offset, so it is made again like a `pwrite`, and so is `SEEK_DATA`. The description goes to the kernel only
+if another process has it just then. An append cannot be made twice, so it is one of the job's own changes, after which the mapping is brought up to date.
 
-**Test.** `test_a_jobs_write_to_a_mapped_file_waits_out_an_outage`.
+**Cost.** An append to a mapped file also saves the file's stores.
 
-**Wrong guesses.** None.
+**What remains.** An append of over 1 MiB, or by a process that holds a lock of the kernel's on local disk, still goes through the mount.
+
+**Test.** `test_a_jobs_write_to_a_mapped_file_waits_out_an_outage`, and the two after it.
+
+**Wrong guesses.** Across restarts, an append beside stores came back wrong. The kernel's padded last page was suspected, but the mount drops that before it tells of growth. It ended with
+[the rule that copied every dirty page](a-restart-ends-some-writable-mappers.md).

@@ -8,8 +8,8 @@ the job ended with 125 and "it is for the mount to do", in 14 tries of 16. Under
 
 **Cause.** From reading: such a job still leases the file. The mount's `open` no longer waits for that lease to be broken, so it closes the file to jobs before the lease's last stores have come.
 
-**Fix.** None yet. The mount could go on waiting for that lock while it serves a job of 0.3.0.
+**Fix.** An open for reading and writing waits for that lock again. That costs it one `fcntl`.
 
 **Wrong guesses.** We expected stores to be lost silently, or SQLite to lose commits. Neither was seen.
 
-**Test.** `test_a_job_from_before_the_upgrade_shares_a_file_that_it_maps_afterwards`, an expected failure. It needs `AHEAD_RELEASED_BIN`.
+**Test.** `test_a_job_from_before_the_upgrade_shares_a_file_that_it_maps_afterwards`. It needs `AHEAD_RELEASED_BIN`.

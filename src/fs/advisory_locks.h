@@ -13,7 +13,9 @@ namespace ahead::inline fs {
 // about ETXTBSY.
 // `written`: a job has unsaved writes to it that no checkpoint can take back, so that the daemon
 // must wait for them rather than refuse them. See client/daemon/mapped_files.h.
-enum class AdvisoryLock : uint8_t { open_on_mount, written };
+// `leased`: a job of 0.3.0, which may outlast an upgrade, keeps stores to it in memory of its own.
+// It saves them and lets go once it sees `open_on_mount`.
+enum class AdvisoryLock : uint8_t { open_on_mount, written, leased };
 
 // F_RDLCK makes it and F_UNLCK ends it. F_WRLCK, with F_OFD_GETLK, looks for those of others.
 inline struct flock lock_for(AdvisoryLock kind, Ino ino, short type) {

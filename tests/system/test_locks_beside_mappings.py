@@ -3,6 +3,7 @@ import ctypes.util
 import subprocess
 
 import pytest
+from harness import ahead
 from restart_rig import pausing_python
 
 each_way = pytest.mark.parametrize("how", ["start", "start_plain"])
@@ -26,7 +27,7 @@ def finish(job):
 
 OPEN = 'file = os.open("table", os.O_RDWR)'
 LOCK, MAP = "fcntl.lockf(file, fcntl.LOCK_EX, 4, at)", "pages = mmap.mmap(file, 0)"
-STORE, WRITE = "pages[at:at + 4] = record", "os.pwrite(file, record, at)"
+STORE, WRITE = "pages[at:at + len(record)] = record", "os.pwrite(file, record, at)"
 UPDATES = {"locked_first": ([LOCK, MAP], [], [MAP, STORE]), "other_locked_first": ([MAP, LOCK], [], [MAP, STORE]),
            "written": ([MAP, LOCK], [], [WRITE]), "mapped_first": ([MAP, LOCK], [MAP], [STORE])}
 
@@ -52,10 +53,41 @@ os.fsync(file), waited or pause()""")
     assert centre.plain("cat table").output == "AAAABBBB"
 
 
-@pytest.mark.known_bug("keep4", race=True)
 @each_way
 def test_two_machines_keep_both_records_if_neither_has_locked_since_it_mapped_their_page(lab, how):
     test_two_machines_that_lock_their_own_records_of_a_mapped_page_keep_both(lab, how, "locked_first")
+
+
+@each_way
+@pytest.mark.parametrize("other", [f"{MAP}; {STORE}", WRITE], ids=["stores", "writes"])
+@pytest.mark.parametrize("size", ["8", "80M"])
+def test_two_machines_keep_both_records_if_both_lock_before_either_maps(lab, how, other, size):
+    """P12. The larger file has more pages than are copied."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain(f"printf -- -------- >table; truncate -s {size} table")
+    second = start_paused(centre, how, f'at, record = 4, b"BBBB"\n{OPEN}\n{LOCK}\npause()\n{other}\nos.fsync(file)')
+    first = start_paused(office, how, f"""import select
+at, record = 0, b"AAAA"\n{OPEN}\n{LOCK}\n{MAP}\npages[::4096]\n{STORE}
+print("ready", flush=True)
+while not select.select([0], [], [], 0)[0]: {STORE}
+os.fsync(file)""")
+    finish(second), finish(first)
+    assert centre.plain("head -c 8 table").output == "AAAABBBB"
+
+
+@each_way
+def test_a_record_that_was_refused_is_saved_when_it_is_stored_again(lab, how):
+    """P12: the page then holds just what it did at its last write-back."""
+    office = lab.client("office")
+    lab.volume("create", "data"), ahead(f"quota set {lab.folder} data 64KiB"), office.plain("truncate -s 1M data/table")
+    job = start_paused(office, how, f"""os.chdir("data")\nat, record = 0, b"A" * (1 << 20)\n{OPEN}\n{LOCK}\n{MAP}\n{STORE}
+try: pages.flush()
+except OSError: pause()
+first = pages\n{OPEN}\n{MAP}\n{STORE}\npages.flush(), pause()""")
+    ahead(f"quota set {lab.folder} data 64MiB"), job.tell()
+    assert job.read_line() == "ready\n", job.errors
+    assert lab.client("centre").plain("tr -d A <data/table | wc -c").output == "0\n"
+    job.tell(), job.finish(None)
 
 
 @each_way

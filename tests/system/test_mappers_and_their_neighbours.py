@@ -4,7 +4,7 @@ import time
 
 import pytest
 from harness import ahead, eventually
-from restart_rig import pausing_python, start_ready
+from restart_rig import pausing_python, restart_daemon, start_ready
 from test_mappings_in_outages import go_on
 
 
@@ -100,7 +100,6 @@ pause(), {calls.get(case) or ", ".join(calls.values())}""")
     assert go_on(job).status == 0, job.errors
 
 
-@pytest.mark.known_bug("keep6", controls=("cut-control", "restart-control"))
 @pytest.mark.parametrize("use", ["write", "append", "control"])
 @pytest.mark.parametrize("outage", ["cut", "restart"])
 def test_a_jobs_write_to_a_mapped_file_waits_out_an_outage(lab, outage, use):
@@ -117,3 +116,36 @@ pause(), os.write(file, b"new")"""))
         office.link("--heal")
     job.finish(timeout=60)
     assert office.plain("cat file").output == ("oldnew" if use == "append" else "new")
+
+
+def test_a_job_finds_the_holes_of_a_mapped_file_after_an_outage(lab):
+    """P187."""
+    office = lab.client("office", settings=["patience = '3s'"])
+    office.plain("printf old >file")
+    job = start_ready(office, pausing_python(lab, """pages = mmap.mmap(file := os.open("file", os.O_RDWR), 0)
+pause(), print(os.lseek(file, 0, os.SEEK_HOLE), os.lseek(file, 0, os.SEEK_CUR))"""))
+    office.link("--cut"), job.tell(), eventually(lambda: "gave up after" in lab.logs()["office"]), office.link("--heal")
+    assert job.finish().output == "3 3\n"
+
+
+@pytest.mark.parametrize("flags", ["0", "os.O_APPEND"], ids=["write", "append"])
+def test_each_write_beside_a_jobs_stores_is_shown_at_once_and_saved_once_across_restarts(lab, flags):
+    """P28, P186. The file has been a child's too."""
+    office, centre, stop = lab.client("office", "10ms"), lab.client("centre"), lab.scratch / "stop"
+    centre.plain("printf 00000 >file")
+    job = start_ready(office, pausing_python(lab, f"""file = os.open("file", os.O_RDWR | {flags})
+os.lseek(file, 5, 0), os.wait() if os.fork() else os._exit(0)
+head, count = mmap.mmap(file, 5), 0
+pause()
+while not os.path.exists("{stop}"):
+    head[:] = record = b"%05d" % (count := count + 1)
+    assert os.write(file, record) == 5
+    with mmap.mmap(file, 0) as pages: assert pages[5 * count:] == record
+    print(count, flush=True)"""))
+    job.tell()
+    for ending in "kill", "stop", "kill":
+        assert [job.read_line() for _ in range(10)][-1], job.errors
+        restart_daemon(office, ending)
+    stop.touch(), job.finish()
+    saved = centre.plain("cat file").output
+    assert saved[5:] == "".join(f"{count + 1:05}" for count in range(int(saved[:5])))

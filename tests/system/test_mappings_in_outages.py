@@ -98,7 +98,6 @@ os.unlink("{path}"), pause()"""))
     assert centre.plain("head -c 9 target").output == "only copy"
 
 
-@pytest.mark.known_bug("map1", controls=("control",))
 @pytest.mark.parametrize("case", ["a colleague writes", "control"])
 def test_a_job_with_a_writable_mapping_and_no_stores_outlasts_a_restart(lab, case):
     """P186. A clean page that differs from the file may be stale, or have stores whose write-back has failed."""
@@ -109,7 +108,6 @@ def test_a_job_with_a_writable_mapping_and_no_stores_outlasts_a_restart(lab, cas
     assert go_on(job).status == 0, job.errors
 
 
-@pytest.mark.known_bug("map2", controls=("control",))
 @pytest.mark.parametrize("patience", ["3s", "300s"], ids=["beyond patience", "control"])
 def test_a_jobs_msync_waits_out_an_outage(lab, patience):
     """P187."""

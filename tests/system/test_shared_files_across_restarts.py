@@ -1,9 +1,12 @@
 """A job that maps or copies within a file of the share while its daemon is restarted."""
+import os
 import shutil
+import signal
 import time
 
 import pytest
 from harness import eventually
+from harness.stale import supervisor_of
 from restart_rig import pausing_python, restart_daemon, start_ready
 
 MAPS = 'pages = mmap.mmap(file := os.open("file", os.O_RDWR), 0)\n'
@@ -42,7 +45,6 @@ def test_a_mapper_that_never_stored_undoes_no_save_of_a_colleague(lab, case):
     assert centre.plain("tail -c 6 file").output == "theirs", f"status {job.status}"
 
 
-@pytest.mark.known_bug("rerec2", controls=("control",))
 @pytest.mark.parametrize("case", ["all-saved", "another-page", "control"])
 def test_a_mapper_outlasts_a_restart_during_which_a_colleague_writes(lab, case):
     """P186: the job holds no lock, and has no unsaved store in the page that the colleague changes."""
@@ -58,7 +60,6 @@ def test_a_mapper_outlasts_a_restart_during_which_a_colleague_writes(lab, case):
     assert centre.plain("tr -d '\\0' <file").output == "own" + "theirs" * (case != "control")
 
 
-@pytest.mark.known_bug("rerec2", controls=("control",))
 @pytest.mark.parametrize("ending", ["kill", "control"])
 def test_a_lone_mapper_outlasts_a_restart_while_it_unmaps(lab, ending):
     """P186: nobody else uses the share."""
@@ -71,6 +72,22 @@ pause(), pages.close()"""))
     catch_next_call(office, job, ending)
     job.finish()
     assert office.plain("head -c 3 file").output == "own"
+
+
+def test_a_job_that_moves_late_does_not_bring_back_what_another_has_overwritten(lab):
+    """P12: both had the same dead page."""
+    office = lab.client("office")
+    office.plain("truncate -s 40M file")
+    late = start_ready(office, pausing_python(lab, MAPS + 'pages[0], pause()'))
+    early = start_ready(office, pausing_python(lab, MAPS + "pages[0] = 65; pause(); pages[0] = 0; pages.flush()"))
+    supervisor = supervisor_of(late)
+    os.kill(supervisor, signal.SIGSTOP)
+    try:
+        restart_daemon(office, "kill"), early.tell(), early.finish()
+    finally:
+        os.kill(supervisor, signal.SIGCONT)
+    late.tell(), late.finish()
+    assert office.plain("head -c 1 file").output == "\0"
 
 
 @pytest.mark.parametrize("ending", ["kill", "stop", "control"])

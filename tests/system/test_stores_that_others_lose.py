@@ -4,7 +4,6 @@ from harness import ahead
 from restart_rig import pausing_python, start_ready
 
 
-@pytest.mark.known_bug("rerun7", controls=["control"])
 @pytest.mark.parametrize("quota", ["256KiB", "64MiB"], ids=["refused", "control"])
 def test_a_job_whose_own_stores_are_saved_outlasts_anothers_loss(lab, quota):
     """P16."""

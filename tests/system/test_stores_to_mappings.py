@@ -293,5 +293,16 @@ def test_stores_from_before_a_restart_do_not_undo_what_a_colleague_has_saved_mea
 pages[100:103] = b"own"
 pause(), os.unlink("original")"""))
     office.daemon("kill"), centre.plain("printf theirs 1<>file"), office.daemon("start")
-    assert "stores to a mapped file" in job.finish(125).errors
+    job.tell(), job.finish()
+    assert centre.plain("tr -d '\\0' <file").output == "theirsown"
+
+
+def test_a_job_ends_if_a_colleague_has_changed_the_very_bytes_of_its_unsaved_stores(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("truncate -s 40M file; : >original")
+    job = start_ready(office, pausing_python(lab, """pages = mmap.mmap(os.open("file", os.O_RDWR), 0)
+pages[0], pause(), pages.write(b"own"), pause(), os.unlink("original")"""))
+    office.link("--cut"), job.tell(), job.read_line()
+    office.daemon("kill"), centre.plain("printf theirs 1<>file"), office.link("--heal"), office.daemon("start")
+    assert "unsaved stores" in job.finish(125).errors
     assert centre.plain("head -c 6 file; ls original").output == "theirsoriginal\n"

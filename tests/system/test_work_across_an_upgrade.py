@@ -25,7 +25,6 @@ int main(int count, char** words) {
 }"""
 
 
-@pytest.mark.known_bug("roll4", controls=("control",))
 def test_a_job_from_before_the_upgrade_shares_a_file_that_it_maps_afterwards(lab, first):
     """Each file is one try at a race, which most tries lose."""
     (lab.scratch / "counter.c").write_text(COUNTER)

@@ -110,6 +110,11 @@ class Daemon final : public Client {
     const std::chrono::nanoseconds now = Clock::now().time_since_epoch();
     engine_.leases().lost_pages().add(file, error, now.count());
   }
+  void note_read_for_jobs() override { engine_.leases().note_read_on_mount(); }
+  GivenPages* given_pages() override { return engine_.leases().given_pages(); }
+  bool do_jobs_lock_parts_of(Ino file) override {
+    return jobs_.mapped_files().do_jobs_lock_parts_of(file);
+  }
   void serve_job(Fd socket, pid_t peer) override {
     asio::post(io_, [this, socket = std::move(socket), peer]() mutable {
       jobs_.serve({io_, asio::local::stream_protocol(), socket.release()}, peer);
@@ -147,6 +152,14 @@ class Daemon final : public Client {
     return {nullptr, [this, file](void*) {
               asio::post(io_, [this, file] { engine_.closed_files().remove_writer(file); });
             }};
+  }
+  std::shared_ptr<void> wait_as_job_of(pid_t thread,
+                                       std::function<bool(StreamId)> is_used) override {
+    const auto streams = std::make_shared<JobDeadlines::MountStreams>(std::move(is_used));
+    asio::post(io_, [this, lineage = lineage_of(thread), weak = std::weak_ptr(streams)] {
+      jobs_.add_mount_streams(lineage, weak);
+    });
+    return streams;
   }
   std::shared_ptr<void> note_lossy_file(Ino file) override {
     // At once if this is the verdict, for which a job's batch may be waiting.

@@ -19,6 +19,7 @@
 #include "fs/guess.h"
 #include "fs/mutation.h"
 #include "wire/local/cache_view.h"
+#include "wire/local/given_pages.h"
 #include "wire/protocol/local.h"
 #include "wire/protocol/messages.h"
 
@@ -64,6 +65,10 @@ class Client {
   virtual void note_lost_writes(pid_t thread, int error) = 0;
   // Jobs can know by the time that it returns: see wire/local/lost_pages.h.
   virtual void note_lost_pages(Ino file, int error) = 0;
+  virtual void note_read_for_jobs() = 0;  // see LeaseTable::read_on_mount_at
+  virtual GivenPages* given_pages() = 0;  // null if there was no memory for it
+  // Whether a job has lately asked for a lock on part of the file.
+  virtual bool do_jobs_lock_parts_of(Ino file) = 0;
   // A connection from one of this user's processes, `peer`, to a shared host's socket.
   virtual void serve_job(Fd socket, pid_t peer) = 0;
 
@@ -84,6 +89,10 @@ class Client {
   virtual void let_jobs_know() = 0;
   // While the result lasts, the mount has the file open for writing: see ClosedFiles::add_writer.
   virtual std::shared_ptr<void> note_writer(Ino file, std::optional<Version> made) = 0;
+  // While the result lasts, and a job that the thread belongs to lives, the streams for which
+  // `is_used` holds wait out an outage as that job does. It is called on the client's own thread.
+  virtual std::shared_ptr<void> wait_as_job_of(pid_t thread,
+                                               std::function<bool(StreamId)> is_used) = 0;
   // While the result lasts, the file is one of the LossyFiles.
   virtual std::shared_ptr<void> note_lossy_file(Ino file) = 0;
   // Has the stores to a file's mappings saved, and holds its argument until then. It must not wait.

@@ -47,6 +47,28 @@ bool JobDeadlines::is_alive(StreamId job) const {
   return found != jobs_.end() && !found->second.sender->has_ended;
 }
 
+void JobDeadlines::add_mount_streams(StreamId job, std::weak_ptr<MountStreams> streams) {
+  if (!is_alive(job)) return;
+  auto& all = jobs_.at(job).mount_streams;
+  if (all.size() == all.capacity()) {
+    std::erase_if(all, [](const auto& one) { return one.expired(); });
+    all.reserve(2 * all.size());
+  }
+  all.push_back(std::move(streams));
+}
+
+bool JobDeadlines::is_patient(StreamId stream) const {
+  const auto has_it = [stream](const std::weak_ptr<MountStreams>& weak) {
+    const auto streams = weak.lock();
+    return streams && (*streams)(stream);
+  };
+  return std::ranges::any_of(jobs_, [&](const auto& entry) {
+    const auto& [id, job] = entry;
+    return job.is_patient && is_alive(id) &&
+           (id == stream || std::ranges::any_of(job.mount_streams, has_it));
+  });
+}
+
 void JobDeadlines::detach(StreamId job) { jobs_.at(job).sender->is_detached = true; }
 
 std::optional<Expiry> JobDeadlines::expiry_for(const Batch& batch, std::optional<Date> clock,

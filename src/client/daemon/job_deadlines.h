@@ -6,6 +6,7 @@
 // SIGKILL, until all of them have been judged or have expired: see client/fuse/exit_keeper.h.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -52,7 +53,11 @@ class JobDeadlines {
   // By then all that has been sent for it has been judged or has expired.
   Clock::time_point quiet_at(StreamId job) const { return jobs_.at(job).sender->quiet_at; }
   bool is_alive(StreamId job) const;
-  bool is_patient(StreamId job) const { return is_alive(job) && jobs_.at(job).is_patient; }
+  // Tells which of the mount's streams carry a job's stores or writes. While it lasts, they are as
+  // patient as that job.
+  using MountStreams = std::function<bool(StreamId)>;
+  void add_mount_streams(StreamId job, std::weak_ptr<MountStreams> streams);
+  bool is_patient(StreamId stream) const;
   // Its command has ended in good order, so its background processes may outlive `ahead run`.
   void detach(StreamId job);
 
@@ -80,6 +85,7 @@ class JobDeadlines {
     Clock::duration last_wait{};           // for a verdict, which tells of an overloaded server
     std::shared_ptr<ExitTable::Sender> sender;
     bool is_patient = false;  // see JobHello
+    std::vector<std::weak_ptr<MountStreams>> mount_streams;
 
     void publish() const;
   };

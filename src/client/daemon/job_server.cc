@@ -226,8 +226,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   if (hello.former_stream && engine_.held_locks().has_lost_lock_below(job->status.pid))
     job->guards.push_back(HeldLocks::kLost);
   // A read under a lease would not tell it that one of those locks has been lost.
-  if (job->guards.empty() && leases.uses_fd() >= 0 &&
-      job->socket->send_descriptor(leases.uses_fd())) {
+  if (leases.uses_fd() >= 0 && job->socket->send_descriptor(leases.uses_fd()) && leases.are_on() &&
+      job->guards.empty()) {
     // A job that had another's number would take that one's reads for its own, and ignore them.
     static_assert(kMaxJobsOfUser < UINT16_MAX / 2);
     LeaseReader reader = leases.new_reader();

@@ -49,6 +49,9 @@ class JobServer {
   void serve(asio::local::stream_protocol::socket socket, pid_t pid);
   void report_trouble();
   void note_loss(const std::vector<Ancestor>& lineage, int error);
+  // For each job among these: see JobDeadlines::add_mount_streams.
+  void add_mount_streams(const std::vector<Ancestor>& lineage,
+                         const std::weak_ptr<JobDeadlines::MountStreams>& streams);
   // Counted. In between, a batch that uses the file waits here, and so do its job's later ones.
   void keep_from(Ino file) { barred_files_.insert(file); }
   void allow(Ino file);

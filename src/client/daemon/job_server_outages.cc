@@ -22,6 +22,15 @@ bool JobServer::asks_again(const JobPtr& job, int error, ToDaemon question) {
   return true;
 }
 
+void JobServer::add_mount_streams(const std::vector<Ancestor>& lineage,
+                                  const std::weak_ptr<JobDeadlines::MountStreams>& streams) {
+  for (const JobPtr& job : jobs_) {
+    const auto supervisor = static_cast<pid_t>(job->status.pid);
+    if (job->stream && std::ranges::count(lineage, supervisor, &Ancestor::pid) > 0)
+      engine_.job_deadlines().add_mount_streams(*job->stream, streams);
+  }
+}
+
 void JobServer::repeat_verdict(const JobPtr& job, Batch batch) {
   if (may_send_more(batch.stream) || engine_.router().has_open_batches(batch.stream))
     return send(*job, JobRefused{"the job's former stream is in use"});

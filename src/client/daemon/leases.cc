@@ -75,16 +75,17 @@ Leases::Leases(asio::io_context& io, bool enabled, Fetcher& fetcher, LinkOf link
   for (auto& word : table_.unsaved.words) word = 0;
   for (auto& word : table_.mapped.words) word = 0;
   table_.lost_pages.clear();
-  if (!enabled) return;
   uses_file_ = Fd(memfd_create("ahead-lease-uses", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   const int file = uses_file_.get();
-  const bool is_made = uses_file_ && ftruncate(file, sizeof(LeaseUses)) == 0 &&
+  const bool is_made = uses_file_ && ftruncate(file, kSharedBytes) == 0 &&
                        fcntl(file, F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) == 0;
   void* const mapped =
-      is_made ? mmap(nullptr, sizeof(LeaseUses), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)
+      is_made ? mmap(nullptr, kSharedBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)
               : MAP_FAILED;
   if (mapped != MAP_FAILED) {
-    uses_ = static_cast<LeaseUses*>(mapped);
+    shared_ = static_cast<char*>(mapped);
+    madvise(mapped, kSharedBytes, MADV_DONTDUMP);
+    if (enabled) uses_ = static_cast<LeaseUses*>(mapped);
     return;
   }
   log_warning(system_error("going without read leases").message);
@@ -92,7 +93,7 @@ Leases::Leases(asio::io_context& io, bool enabled, Fetcher& fetcher, LinkOf link
 }
 
 Leases::~Leases() {
-  if (uses_) munmap(uses_, sizeof(LeaseUses));
+  if (shared_) munmap(shared_, kSharedBytes);
 }
 
 bool Leases::use(std::span<const Guess> guesses) {
@@ -114,6 +115,8 @@ Leases::Volume& Leases::volume(VolumeId id) {
   if (!found) found = std::make_unique<Volume>(*this, id);
   return *found;
 }
+
+void Leases::note_read_on_mount() { table_.read_on_mount_at = boot_time(); }
 
 void Leases::welcomed(const Welcome& welcome) {
   if (!uses_) return;

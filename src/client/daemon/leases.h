@@ -13,6 +13,7 @@
 #include "client/fetch/fetcher.h"
 #include "client/link/lease_holder.h"
 #include "client/link/link.h"
+#include "wire/local/given_pages.h"
 #include "wire/local/lease_table.h"
 
 namespace ahead::client {
@@ -32,8 +33,12 @@ class Leases {
 
   // Whether the guesses are sure to be right at this moment. The mount then relies on them.
   bool use(std::span<const Guess> guesses);
-  // The shared LeaseUses, for jobs to map; -1 if leases are off.
+  bool are_on() const { return uses_ != nullptr; }
+  // All that jobs may write: the LeaseUses and the GivenPages. -1 and null if it could not be made.
   int uses_fd() const { return uses_file_.get(); }
+  GivenPages* given_pages() const {
+    return shared_ ? reinterpret_cast<GivenPages*>(shared_ + GivenPages::kOffset) : nullptr;
+  }
   LeaseReader new_reader();
 
   void welcomed(const Welcome& welcome);
@@ -47,6 +52,7 @@ class Leases {
   void count_mapped_file(Ino file, int change) {
     table_.mapped.count(file, change, mapped_counts_);
   }
+  void note_read_on_mount();  // on any thread
   LostPages& lost_pages() { return table_.lost_pages; }
   void note_clock_offset(Time offset) { table_.clock_offset = offset; }
   void note_activity();
@@ -91,7 +97,9 @@ class Leases {
   decltype(LeaseTable::unsaved)::Counts unsaved_counts_{};
   decltype(LeaseTable::mapped)::Counts mapped_counts_{};
   const LeaseView view_;
+  static constexpr size_t kSharedBytes = GivenPages::kOffset + sizeof(GivenPages);
   Fd uses_file_;
+  char* shared_ = nullptr;
   LeaseUses* uses_ = nullptr;
   uint32_t slots_taken_ = 0;
   Time emptied_at_ = 0;  // the table, so that earlier uses are no longer known

@@ -11,6 +11,12 @@
 namespace ahead::client::mount {
 namespace {
 
+// Null unless a mapping could store to the file's pages.
+GivenPages* given_pages(MountState& mount, Ino file) {
+  return mount.page_keeper.are_jobs_kept_to_pages(file) ? mount.share.client().given_pages()
+                                                        : nullptr;
+}
+
 Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset,
                   fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
@@ -28,7 +34,8 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   const Node node = node_at(number);
   UserPages& pages = (*handle)->inode->pages;
   // A read that passes by the page cache names its caller's locks.
-  const bool fills_pages = node.user == request.mount.number && file->lock_owner == 0;
+  const bool fills_pages =
+      node.user == own_node(request.mount, node.ino).user && file->lock_owner == 0;
   if (file->lock_owner == 0) request.mount.page_keeper.keep_jobs_to_pages(node.ino);
   std::optional<StalePages::Fill> fill;
   if (file->lock_owner == 0 && node == own_node(request.mount, node.ino))
@@ -51,14 +58,20 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   }
   AHEAD_TRY(length);
   if (fills_pages) {
-    pages.has(offset, {buffer.get(), *length}, may_miss_change);
+    pages.has_read(offset, {buffer.get(), *length}, may_miss_change);
     pages.has_zeros({offset + *length, offset + size});
   }
   if (*length < size && file->lock_owner == 0)
     (*handle)->inode->size_floor.note_given(offset + *length);
   if (fill) (*handle)->inode->followers.note_reader(request.thread);
   if (fill && *length < size) (*handle)->inode->followers.note_padding(offset + *length);
+  if (GivenPages* given = fill ? given_pages(request.mount, node.ino) : nullptr) {
+    std::fill(buffer.get() + *length, buffer.get() + size, 0);
+    given->note_given(node.ino, offset, {buffer.get(), size});
+  }
+  if (pages.are_read_by_jobs) request.mount.share.client().note_read_for_jobs();
   request.reply(fuse_reply_buf, buffer.get(), *length);
+  if (fill) pages.keep_to_limit(request.mount, *(*handle)->inode);
   return {};
 }
 
@@ -131,7 +144,8 @@ Lineage lineage_of_writer(Handle& handle) {
 Status take_write(Request& request, Handle& handle, Write write,
                   const std::optional<WriteCall>& call, const Guards& guards) {
   OpenInode& file = *handle.inode;
-  if (!request.mount.host) return file.write(request, std::move(write), call, guards);
+  if (!request.mount.host && !file.pages.copies_all())
+    return file.write(request, std::move(write), call, guards);
   const uint64_t offset = write.offset;
   const std::string bytes = std::move(write.data);
   const ByteRange whole{offset, offset + bytes.size()};
@@ -145,7 +159,7 @@ Status take_write(Request& request, Handle& handle, Write write,
     write.data = bytes.substr(part.from - offset, part.to - part.from);
     AHEAD_TRY(file.write(request, write, call, guards));
   }
-  file.pages.has(offset, bytes);
+  file.pages.has_written(offset, bytes, write.paged);
   return {};
 }
 
@@ -264,14 +278,20 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
     guard.emplace(inode.stale_pages, offset, std::string_view(bytes, size));
   SpoolReceipt receipt;
   const uint64_t losses = inode.losses();
+  GivenPages* const given =
+      file->writepage || !(*handle)->direct ? given_pages(mount, inode.ino()) : nullptr;
+  if (given && file->writepage) given->note_sending(inode.ino(), offset, {bytes, size});
+  if (given && !file->writepage) given->forget(inode.ino(), offset, size);
   Status taken =
       write_part(request, **handle, bytes, size, offset, file, guard ? &*guard : nullptr, receipt);
+  if (given && taken && file->writepage) given->note_saved(inode.ino(), offset, {bytes, size});
   page_turn = {};
   MountState& first = *mount.all_users().front();
   // It is for msync, fsync, close and syncfs to report.
   if (!taken && file->writepage) {
     if (inode.losses() != losses || !inode.was_superseded((*handle)->id))
       untold_losses(mount).note_stores(inode.ino(), inode.place(), taken.error().code);
+    inode.pages.has_lost({uint64_t(offset), offset + size});
     inode.note_lost_pages((*handle)->id, losses, taken.error().code);
     if (const auto barrier = first.sync_barriers.barrier_for_a_write())
       barrier->error = taken.error().code;
@@ -307,6 +327,7 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
   if (guard) dropping.valid() ? dropping.get() : drop();
   guard.reset();
+  if (!(*handle)->direct && !file->writepage) inode.pages.keep_to_limit(mount, inode);
   inode.end_unseen_calls([&] {
     if (request.mount.self_access.ask_between_writes(inode.ino())) return;
     // The mount point has been moved or covered, so time must tell.
@@ -434,6 +455,10 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   open->lookers.await(request.mount.self_access, request.mount.session);
   // The kernel sees to the pages itself.
   open->pages.has_zeros(zeroed);
+  for (const uint64_t edge : {zeroed.from, zeroed.to}) {
+    if (GivenPages* given = edge % kPage != 0 ? given_pages(request.mount, ino) : nullptr)
+      given->forget(ino, edge, 1);
+  }
   if (resizes) open->note_resize(new_size, writes);
   open->possible_sizes.note_write(least_size);
   const uint64_t rises = open->kernel_size.rises();

@@ -59,6 +59,32 @@ Result<Inode> admit(Request& request, Ino ino, int flags) {
   return request.mount.share.inode(ino);
 }
 
+// See AdvisoryLock::leased. Brings `inode` up to date.
+Status await_leasing_job(Request& request, Inode& inode) {
+  const auto is_leased = [&] {
+    return request.mount.advisory_locks.is_held(AdvisoryLock::leased, inode.ino);
+  };
+  if (!is_leased()) return {};
+  for (; is_leased(); std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
+    AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));  // it may have truncated
+    if (request.mount.self_access.has_ended()) return Error{EIO};
+  }
+  tell_size(request.mount, inode.ino);
+  return assign(inode, request.mount.share.inode(inode.ino));
+}
+
+// Keeps `writing`, and meanwhile the file's writes wait out an outage as the opener's job does.
+// That goes for other programs' too, since they share its pages and its stream.
+std::shared_ptr<void> with_jobs_patience(Request& request, const Handle& handle,
+                                         std::shared_ptr<void> writing) {
+  auto patience = request.mount.share.client().wait_as_job_of(
+      request.thread, [weak = std::weak_ptr(handle.inode)](StreamId stream) {
+        const auto file = weak.lock();
+        return file && file->has_stream(stream);
+      });
+  return {nullptr, [writing = std::move(writing), patience = std::move(patience)](void*) {}};
+}
+
 bool may_open_by_number(Request& request) {
   const std::optional<SystemCall>& call = request.walk().call();
   return !call || call->paths.empty() ||
@@ -80,6 +106,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   auto locked = (file.flags & O_ACCMODE) == O_RDWR ? request.mount.advisory_locks.add(inode.ino)
                                                    : std::unique_ptr<AdvisoryLocks::Held>();
   AHEAD_TRY(locked);
+  if (*locked) AHEAD_TRY(await_leasing_job(request, inode));
   if (file.flags & kOpenedToExecute) {
     if (auto made = request.mount.advisory_locks.add(inode.ino)) locked = std::move(made);
   }
@@ -91,11 +118,14 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   handle->may_be_kernels = file.flags == O_RDONLY;  // others have O_LARGEFILE at least, as a rule
   handle->writer = handle->opener = request.thread;
   handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks && may_open_by_number(request);
+  if (handle->keeps_locks && handle->reads) handle->inode->pages.are_read_by_jobs = true;
   if (handle->writes) {
     const bool is_made =
         (file.flags & O_TRUNC) || ((file.flags & O_CREAT) && inode.content_version == 0);
     handle->writing = request.mount.share.client().note_writer(
         inode.ino, is_made ? std::optional(inode.content_version) : std::nullopt);
+    if (handle->keeps_locks)
+      handle->writing = with_jobs_patience(request, *handle, handle->writing);
   }
   handle->inode->note_size_given(inode.size);
   handle->inode->lookers.note_size_given(inode.size);
@@ -113,9 +143,12 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
     file.keep_cache = !through.program || through.program == inode.content_version;
     return handle->id;
   }
-  if (request.mount.host && handle->reads && handle->writes &&
-      handle->inode->pages.begin(request.mount.copied_page_bytes))
-    handles.forget_pages(inode.ino);
+  if (handle->reads && handle->writes) {
+    const bool is_locked = request.mount.share.client().do_jobs_lock_parts_of(inode.ino);
+    if ((request.mount.host || is_locked) &&
+        handle->inode->pages.begin(request.mount.copied_page_bytes, is_locked))
+      handles.forget_pages(inode.ino);
+  }
   handle->drop = handles.check_pages(inode);
   file.keep_cache = !handle->drop && !request.is_self_access();
   file.noflush = request.is_self_access() && SelfAccess::can_skip_flush;

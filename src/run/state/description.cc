@@ -176,7 +176,10 @@ void sweep_descriptions() {
     if (description.pipe && description.kernel_fd >= 0)
       sys(SYS_close, description.kernel_fd.load());
     if (description.pipe) description.pipe->forget(description);
-    if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
+    if (description.mapped != Ino::none) {
+      job().lost_stores.hear();
+      job().overlay.unmap(description.mapped);
+    }
     if (description.region) job().regions.end(*description.region);
     // It was lent for a lock that has been undone, or its last holder was killed in a hand-over.
     if ((description.is_lent || description.is_kernel_file) && description.kernel_fd >= 0)

@@ -43,15 +43,13 @@ struct LostStores {
       if (loss.ino == file) untold -= std::exchange(loss.is_untold, false);
     }
   }
-  void hear(const LostPages& news, const StoredFiles& ours) REQUIRES_JOB_LOCK {
-    const Time before = heard_through.exchange(news.last);
-    for (const LostPages::File& file : news.files) {
-      if (file.at > before && ours.filter.might_have(file.ino)) add({file.ino, file.error, true});
-    }
-  }
+  // Takes in the daemon's LostPages. Only those count that were lost while the job had the file
+  // mapped, so this comes before a mapping begins or ends.
+  void hear() REQUIRES_JOB_LOCK;
 
   std::atomic<Time> heard_through;
   std::atomic<uint32_t> count, untold;
+  std::atomic<uint32_t> killed_mappers;  // whose stores are not yet known to be saved or lost
   Loss latest[64];
 };
 

@@ -41,6 +41,7 @@ class OwnLocks {
   bool may_hold_any() const { return count_ > 0 || is_unsure_; }
 
   EventCount freed;
+  std::atomic<Time> held_until;  // as far as the servers have said, by CLOCK_BOOTTIME
 
  private:
   void drop(Held& held) REQUIRES_JOB_LOCK;

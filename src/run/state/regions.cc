@@ -150,8 +150,6 @@ void Regions::end(Region& region) {
 void Regions::leave(Process& process) {
   // It has been killed before it could take its stores to the new mount.
   const uint32_t mount = process.mount_of_stores.exchange(Process::kNoMount);
-  if (mount != Process::kNoMount)
-    job().lost_stores.hear(lease_table().lost_pages, job().stored_files);
   if (mount != Process::kNoMount && (job().daemon.is_away || mount != job().daemon.mounts)) {
     for (const Hold& hold : process.holds) {
       if (hold.description->mapped != Ino::none)

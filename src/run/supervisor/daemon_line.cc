@@ -136,8 +136,7 @@ void DaemonLine::move_to_new_cache() {
   const JobWelcome& welcome = client_.welcome;
   Settings& settings = job().settings;
   const Result<Fd> index = client_.socket.open_index();
-  const Result<Fd> uses =
-      welcome.lease_reader ? client_.socket.open_lease_uses() : client_.socket.open_index();
+  const Result<Fd> uses = client_.socket.open_lease_uses();
   if (!index || !uses || ::dup2(index->get(), kIndexFd) < 0 ||
       ::mmap(reinterpret_cast<void*>(kIndexAddress), settings.index_bytes, PROT_READ,
              MAP_SHARED | MAP_FIXED, kIndexFd, 0) == MAP_FAILED)

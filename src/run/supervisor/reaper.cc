@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include "run/supervisor/mappers.h"
 #include "run/supervisor/output/worker.h"
 #include "run/supervisor/start/region.h"
 
@@ -21,6 +22,7 @@ void record(Process& process, int status, const rusage& usage) REQUIRES_JOB_LOCK
   }
   process.usage = usage;
   process.drop_pollers();
+  follow_stores_of(process);
   job().processes.exit(process, status);
 }
 

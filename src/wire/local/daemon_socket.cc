@@ -85,7 +85,10 @@ Result<Fd> DaemonSocket::open_index() const {
 }
 
 Result<Fd> DaemonSocket::open_lease_uses() const {
-  Fd copy(::fcntl(passed_.at(1).get(), F_DUPFD_CLOEXEC, 0));
+  // The exit keeper's file may have its place.
+  if (passed_.size() < 2 || (passed_[1] && ::fcntl(passed_[1].get(), F_GET_SEALS) < 0))
+    return open_index();
+  Fd copy(::fcntl(passed_[1].get(), F_DUPFD_CLOEXEC, 0));
   if (!copy) return system_error("the client's table of read leases");
   return copy;
 }

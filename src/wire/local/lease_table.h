@@ -88,6 +88,8 @@ struct LeaseTable {
   // See client/daemon/mapped_files.h. A false hit costs round trips, so it is large.
   FileFilter<1 << 16> mapped;
   LostPages lost_pages;
+  // When the mount last gave out bytes of a file that a job has open there, by CLOCK_BOOTTIME.
+  std::atomic<Time> read_on_mount_at;
 };
 
 // The mount, or one job.

@@ -1,13 +1,14 @@
 #include "run/runtime/mm/dead_mount.h"
 
-#include <charconv>
 #include <cstring>
 
+#include "fs/advisory_locks.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/path.h"
+#include "wire/local/given_pages.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
@@ -15,6 +16,9 @@ namespace {
 
 constexpr const char* kStoresLost =
     "the client daemon has stopped, and stores to a mapped file may have gone with it";
+constexpr const char* kStoresClash =
+    "the client daemon has stopped, and somebody has changed the bytes of a mapped file to which "
+    "the job had unsaved stores";
 constexpr const char* kCannotMap = "cannot map a file of the share on the new daemon's mount";
 
 // Keeps the process's other threads from their mappings. It may be nested.
@@ -57,31 +61,34 @@ size_t count_writable_pages() {
   return count;
 }
 
-// Of those that the process has touched. Only smaps tells.
-bool has_clean_pages(const Mapping& mapping) {
-  const OwnedFd file(open_own("/proc/thread-self/smaps", O_RDONLY));
-  char text[1024], room[64];
-  size_t length = 0;
-  bool is_within = false;
-  for (long got; (got = sys(SYS_read, file.get(), text, sizeof text)) != 0;) {
-    if (got < 0) return true;
-    for (const char next : std::span(text, got)) {
-      if (next != '\n' && length < sizeof room) room[length++] = next;
-      if (next != '\n') continue;
-      const std::string_view line(room, std::exchange(length, 0));
-      uintptr_t start = 0, end = 0;
-      const char* const dash = std::from_chars(line.begin(), line.end(), start, 16).ptr;
-      if (dash != line.end() && *dash == '-') {
-        std::from_chars(dash + 1, line.end(), end, 16);
-        is_within = start < reinterpret_cast<uintptr_t>(mapping.end()) &&
-                    end > reinterpret_cast<uintptr_t>(mapping.start);
-      }
-      const bool counts = line.starts_with("Shared_Clean:") || line.starts_with("Private_Clean:");
-      if (is_within && counts && !line.ends_with(" 0 kB")) return true;
-    }
+// The dead daemon's GivenPages, with the turn at one file's. It is empty if that daemon is of an
+// earlier release.
+class DeadPages {
+ public:
+  DeadPages(uint32_t mount, Ino file) : turn_(lock_for(AdvisoryLock::written, file, F_WRLCK)) {
+    struct stat status {};
+    sys(SYS_fstat, kLeaseUsesFd, &status);
+    if (program().restarts_followed != mount ||
+        status.st_size != GivenPages::kOffset + sizeof(GivenPages) ||
+        sys(SYS_fcntl, kLeaseUsesFd, F_SETLKW, &turn_) < 0)
+      return;
+    const long mapped = sys(SYS_mmap, 0, sizeof(GivenPages), PROT_READ | PROT_WRITE, MAP_SHARED,
+                            kLeaseUsesFd, GivenPages::kOffset);
+    if (mapped >= 0) pages_ = reinterpret_cast<GivenPages*>(mapped);
   }
-  return false;
-}
+  DeadPages(const DeadPages&) = delete;
+  ~DeadPages() {
+    if (pages_) sys(SYS_munmap, pages_, sizeof(GivenPages));
+    turn_.l_type = F_UNLCK;
+    sys(SYS_fcntl, kLeaseUsesFd, F_SETLK, &turn_);
+  }
+
+  GivenPages* get() const { return pages_; }
+
+ private:
+  struct flock turn_;
+  GivenPages* pages_ = nullptr;
+};
 
 // By the change time too, which nobody can put back.
 bool is_still_as(const Inode& known, long file) {
@@ -92,10 +99,9 @@ bool is_still_as(const Inode& known, long file) {
          to_time(timespec{now.stx_ctime.tv_sec, now.stx_ctime.tv_nsec}) == known.ctime;
 }
 
-// A page that differs from the file has either stores or stale bytes. It is known to be stores if
-// nobody has changed the file since the old daemon's cache last showed it, and either the page is
-// dirty, or that was still the content that was mapped.
-void copy_stores(const Mapping& mapping, char* fresh, long file, size_t size) {
+// Of a page that GivenPages does not know, the bytes that differ from the file are either stores or
+// stale. They are stores if nobody has changed the file since it was mapped.
+void copy_stores(const Mapping& mapping, uint32_t mount, char* fresh, long file, size_t size) {
   const size_t length = std::min(mapping.length, size - std::min<size_t>(size, mapping.offset));
   const auto differs = [&](size_t at) {
     return memcmp(mapping.start + at, fresh + at, kPage) != 0;
@@ -108,17 +114,19 @@ void copy_stores(const Mapping& mapping, char* fresh, long file, size_t size) {
   if (room < 0) die(kStoresLost);
   const std::span differed(reinterpret_cast<bool*>(room), mapping.length / kPage);
   bool any_differed = false;
+  const DeadPages given(mount, mapping.ino);
   for_each_resident_page(mapping, length, [&](size_t at) {
-    if (differs(at))
-      any_differed = differed[at / kPage] = true;
-    else
-      sys(SYS_madvise, mapping.start + at, kPage, MADV_DONTNEED);
+    using enum GivenPages::Move;
+    const auto moved = given.get() ? given.get()->move_stores(mapping.ino, mapping.offset + at,
+                                                              mapping.start + at, fresh + at)
+                                   : unknown;
+    if (moved == clashes) die(kStoresClash);
+    if (moved == unknown && differs(at)) any_differed = differed[at / kPage] = true;
   });
   Inode known;
-  const bool are_stores =
-      any_differed && program().cache.find_inode(mapping.ino, known) &&
-      (known.content_version == mapping.validated.version || !has_clean_pages(mapping)) &&
-      is_still_as(known, file);
+  const bool are_stores = any_differed && program().cache.find_inode(mapping.ino, known) &&
+                          known.content_version == mapping.validated.version &&
+                          is_still_as(known, file);
   // A sibling may still be storing to the page, and copying it too. That changes the file, but
   // leaves nothing to copy.
   for_each_resident_page(mapping, length, [&](size_t at) {
@@ -147,7 +155,7 @@ long reopen(const Mapping& mapping, struct stat& status) {
   }
 }
 
-void move(const Mapping& mapping) {
+void move(const Mapping& mapping, uint32_t from_mount) {
   struct stat status {};
   const OwnedFd file(reopen(mapping, status));
   // Nothing newer can be had of a file that has gone or been closed to us. If it is this daemon
@@ -160,7 +168,8 @@ void move(const Mapping& mapping) {
           MAP_SHARED, file.get(), mapping.offset);
   if (fresh < 0) die(kCannotMap);
   if (mapping.was_writable)
-    copy_stores(mapping, reinterpret_cast<char*>(fresh), file.get(), whole_pages(status.st_size));
+    copy_stores(mapping, from_mount, reinterpret_cast<char*>(fresh), file.get(),
+                whole_pages(status.st_size));
   if (sys(SYS_mprotect, fresh, mapping.length, mapping.protection) < 0 ||
       sys(SYS_mremap, fresh, mapping.length, mapping.length, MREMAP_MAYMOVE | MREMAP_FIXED,
           mapping.start) < 0)
@@ -189,11 +198,11 @@ void move_to_new_mount() {
   const Standstill standstill;
   const MayWaitOnMount waiting;
   MappingTable& table = *program().mappings;
-  table.mount = job().daemon.mounts;
+  const uint32_t dead = std::exchange(table.mount, job().daemon.mounts);
   // The kernel may drop a page once it has failed to write it back.
   if (count_writable_pages() < table.pages_at_standstill) die(kStoresLost);
   for (const Mapping& mapping : all_mappings()) {
-    if (mapping.is_on_mount()) move(mapping);
+    if (mapping.is_on_mount()) move(mapping, dead);
   }
   table.pages_at_standstill = 0;
   {

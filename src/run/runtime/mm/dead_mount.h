@@ -2,9 +2,10 @@
 //
 // A dead mount's pages stay in memory, and give no sign that they are dead: loads get old bytes,
 // and stores succeed and are never saved. So a process that has any stands still until there is a
-// new mount, and then maps its files there. It copies the pages that the kernel had yet to write
-// back. If stores may have been lost, the job ends. Until all its mappers have moved, the job does
-// nothing else on the share, so nothing that follows from a lost store is saved.
+// new mount, and then maps its files there. It brings along the stores that were not yet saved:
+// see wire/local/given_pages.h. If stores may have been lost, the job ends. Until all its mappers
+// have moved, the job does nothing else on the share, so nothing that follows from a lost store is
+// saved.
 #pragma once
 
 #include "run/runtime/mm/table.h"

@@ -64,7 +64,7 @@ bool has_untold_loss() {
   if (job().stored_files.has_any &&
       lease_table().lost_pages.last != job().lost_stores.heard_through) {
     const JobLock lock;
-    job().lost_stores.hear(lease_table().lost_pages, job().stored_files);
+    job().lost_stores.hear();
   }
   return job().lost_stores.untold > 0;
 }
@@ -144,6 +144,7 @@ bool may_overwrite(const SyscallArgs& call) {
 // The lowest beyond `last` that another process may have stored to, or none.
 Ino next_file_of_other_mappers(Ino last) {
   Ino next = Ino::none;
+  if (!job().overlay.has_mappings()) return next;
   const JobLock lock;
   job().processes.for_each([&](const Process& other) {
     const bool is_us = &other == &process() && program().mappings;
@@ -157,10 +158,42 @@ Ino next_file_of_other_mappers(Ino last) {
   return next;
 }
 
+long await_killed_mappers() {
+  if (job().lost_stores.killed_mappers == 0) return 0;
+  return with_job_lock([]() REQUIRES_JOB_LOCK {
+    return job().lost_stores.killed_mappers > 0 ? need_progress("a killed process's stores") : 0;
+  });
+}
+
+// A load is no guess, which would fail with the job's locks. So a mapper makes one before it can
+// pass on what may be the next holder's bytes.
+long confirm_locks() {
+  if (!mapping_summary().has_real_share_files || !job().locks.may_hold_any()) return 0;
+  if (lease_table().read_on_mount_at <= job().locks.held_until) return 0;
+  const Time asked_at = read_clock(CLOCK_BOOTTIME);
+  for (const Mapping& mapping : all_mappings()) {
+    if (!mapping.is_on_mount()) continue;
+    const long guessed = with_job_lock([&]() REQUIRES_JOB_LOCK {
+      Inode inode;
+      return read_and_guess_locked(mapping.ino, Aspect::access, inode);
+    });
+    if (guessed == kRestart) return kRestart;
+  }
+  AHEAD_PASS(await_verdict());
+  AHEAD_PASS(wait_until_committed("a mapped file"));
+  job().locks.held_until = asked_at + kSecond / 2;  // half the shortest `lock_lease`
+  return 0;
+}
+
+bool ends_command_with_success(const SyscallArgs& call) {
+  return call.number == SYS_exit_group && call.arguments[0] == 0 &&
+         &process() == job().first_process;
+}
+
 }  // namespace
 
 long lost_stores_of(const Descriptor& file) {
-  auto& [heard_through, count, untold, latest] = job().lost_stores;
+  auto& [heard_through, count, untold, killed_mappers, latest] = job().lost_stores;
   if (file.kind != Descriptor::Kind::share || (!has_untold_loss() && file.earlier_losses == count))
     return 0;
   const JobLock lock;
@@ -231,11 +264,15 @@ long save_mapped_file(Ino ino) {
 void note_told_of_loss(Ino file) {
   for (Mapping& mapping : all_mappings()) mapping.has_told_of_loss |= mapping.ino == file;
   const JobLock lock;
-  job().lost_stores.hear(lease_table().lost_pages, job().stored_files);
+  job().lost_stores.hear();
   job().lost_stores.note_told(file);
 }
 
 long save_stores_before(const SyscallArgs& call) {
+  if (!only_looks(call) && call.number != SYS_rt_sigreturn) AHEAD_PASS(confirm_locks());
+  if (job().lost_stores.killed_mappers > 0 &&
+      (may_destroy(call) || may_overwrite(call) || ends_command_with_success(call)))
+    AHEAD_PASS(await_killed_mappers());
   if (has_untold_loss() && may_overwrite(call)) die(kCannotSave);
   const bool may_have_stores = job().overlay.has_mappings() || job().lost_stores.untold;
   return may_have_stores && may_destroy(call) ? save_all_stores() : 0;
@@ -243,7 +280,6 @@ long save_stores_before(const SyscallArgs& call) {
 
 long save_all_stores() {
   if (has_untold_loss()) die(kCannotSave);
-  if (!job().overlay.has_mappings()) return 0;
   for (const Mapping& mapping : all_mappings()) {
     if (!mapping.is_on_mount() || !mapping.was_writable) continue;
     const long saved = sync_mapping(mapping.start, mapping.length, MS_SYNC);
@@ -254,8 +290,10 @@ long save_all_stores() {
   for (Ino ino{}; (ino = next_file_of_other_mappers(ino)) != Ino::none;) {
     const long saved = save_mapped_file(ino);
     if (saved == kRestart || saved == -EINTR) return kRestart;
-    if (saved < 0 || has_untold_loss()) die(kCannotSave);
+    if (saved < 0) die(kCannotSave);
   }
+  AHEAD_PASS(await_killed_mappers());
+  if (has_untold_loss()) die(kCannotSave);
   return 0;
 }
 
@@ -269,13 +307,14 @@ long save_real_mappings() {
   return 0;
 }
 
-long catch_up_mapped_file(const Inode& file) {
-  if (!file.is_file() || !job().overlay.is_mapped(file.ino)) return 0;
-  if (const JobLock lock; !job().overlay.has_mappers(file.ino)) return 0;
+long catch_up_mapped_file(Ino file) {
+  if (!job().overlay.is_mapped(file)) return 0;
+  if (const JobLock lock; !job().overlay.has_mappers(file)) return 0;
   AHEAD_PASS(wait_until_files_committed("a mapped file"));
   const MayWaitOnMount waiting;
   // It is for the mapper's own calls to tell of lost stores.
-  const OwnedFd opened(open_through_mount(file.ino, O_RDONLY));
+  const OwnedFd opened(outlast_outage(file, [&] { return open_through_mount(file, O_RDONLY); }));
+  if (opened.get() == kRestart) return kRestart;
   return sys(SYS_fsync, opened.get()), 0;
 }
 
@@ -353,7 +392,7 @@ bool is_held_by_mapping(const Description& description) {
 long hold_real_file(Ino ino) {
   return with_job_lock([&]() REQUIRES_JOB_LOCK {
     if (job().overlay.is_mapped(ino) && find_real_file(ino)) return 0;
-    job().lost_stores.hear(lease_table().lost_pages, job().stored_files);  // of earlier mappers
+    job().lost_stores.hear();  // of earlier mappers
     job().overlay.map(ino);
     Description& hold = Description::open(actor(), mapper(), {});
     hold.role = Description::Role::shared_mapping;

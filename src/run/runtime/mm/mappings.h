@@ -29,7 +29,8 @@ void mappings_before_call(const SyscallArgs& call);
 void mappings_after_call(const SyscallArgs& call);
 
 // Before a call that may destroy an original, on any disk: its copy may be in a mapping of any of
-// the job's processes. The job ends if those stores cannot be saved.
+// the job's processes. The job ends if those stores cannot be saved. Before any call, it ends
+// if a mapper's locks turn out to be lost.
 long save_stores_before(const SyscallArgs& call);
 // The same, whatever comes next, as when a plain program starts.
 long save_all_stores();
@@ -41,7 +42,8 @@ long save_mapped_file(Ino ino);
 long save_real_mappings();
 // If the job has this file mapped: saves the stores, which gives it their time, and drops the pages
 // that other clients have changed.
-long catch_up_mapped_file(const Inode& file);
+long catch_up_mapped_file(Ino file);
+inline long catch_up_mapped_file(const Inode& file) { return catch_up_mapped_file(file.ino); }
 // For fsync and close: the error with which stores to this file of the share were lost while the
 // descriptor was open, or 0.
 long lost_stores_of(const Descriptor& file);

@@ -12,6 +12,7 @@
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/locks.h"
+#include "run/runtime/syscalls/mount_writes.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/options.h"
@@ -157,14 +158,7 @@ class ShareOps final : public SeekableOps {
     if (is_read_only(file.mount)) return -EROFS;
     if (!is_written_on_mount(file) && !holds_local_locks())
       return write_share(file, bytes.first(std::min(bytes.size(), kLargestWrite)), offset);
-    const auto write_on_mount = [&](long number, uint64_t at) {
-      return pass(syscall_args(number, fd, bytes.data(), bytes.size(), at), "f", "a mapped file");
-    };
-    if (offset && !(file.flags() & O_APPEND))
-      return outlast_outage(file.ino, [&] { return write_on_mount(SYS_pwrite64, *offset); });
-    if (offset) return write_on_mount(SYS_pwrite64, *offset);
-    if (!(file.flags() & O_APPEND)) AHEAD_PASS(give_offset_to_kernel(fd));
-    return write_on_mount(SYS_write, 0);
+    return write_on_mount(fd, bytes, offset);
   }
 
   long resize(int fd, uint64_t size) const override {
@@ -226,7 +220,11 @@ class ShareOps final : public SeekableOps {
   }
 
   long find_edge(int fd, uint64_t offset, int whence) const override {
-    return find_edge_in_share(descriptor(fd), offset, whence);
+    const long edge = find_edge_in_share(descriptor(fd), offset, whence);
+    if (edge != kUseMount) return edge;
+    return outlast_outage(descriptor(fd).ino, [&] {
+      return pass(syscall_args(SYS_lseek, fd, offset, whence), "f", "looking for holes");
+    });
   }
 
   long size_after_append(const Descriptor& file, Offset& size) const REQUIRES_JOB_LOCK override {

@@ -210,8 +210,9 @@ int end_like(int status) {
   sigemptyset(&fatal);
   sigaddset(&fatal, WTERMSIG(status));
   ::signal(WTERMSIG(status), SIG_DFL);
-  ::raise(WTERMSIG(status));
   ::sigprocmask(SIG_UNBLOCK, &fatal, nullptr);
+  // Sent so, it stays pending as our files are closed, and the mount then lets us go in an outage.
+  ::kill(::getpid(), WTERMSIG(status));
   return 128 + WTERMSIG(status);
 }
 
@@ -227,9 +228,7 @@ Result<Launched> launch(const JobOptions& options, JobClient& client, const Temp
   const RaisedLimit limits[] = {RaisedLimit(RLIMIT_NOFILE), RaisedLimit(RLIMIT_FSIZE)};
   AHEAD_TRY(hide(create_job_memory(), kJobFd));
   AHEAD_TRY(hide(client.socket.open_index(), kIndexFd));
-  AHEAD_TRY(hide(
-      client.welcome.lease_reader ? client.socket.open_lease_uses() : client.socket.open_index(),
-      kLeaseUsesFd));
+  AHEAD_TRY(hide(client.socket.open_lease_uses(), kLeaseUsesFd));
   AHEAD_TRY(hide(open_file(sibling_program("ahead-runtime"), O_PATH), kRuntimeFd));
 
   auto notes = open_socket(kNotesFd), sinks = open_socket(kSinksFd);
