@@ -1,17 +1,24 @@
 # Ctrl-C dropped a write in a job that used two volumes
 
-Bug: down2 (open)
+Bug: down2
 Found by: a tester of the core
 
 **How it showed.** In `ahead shell` a command reads a file of one volume, writes to an open file of another, and sleeps. A colleague only reads that
 file while the write is on its way, and the user presses Ctrl-C. The write is never saved, and nothing says so. Within one volume it is saved. 0.3.0
 does not have this bug.
 
-**Cause.** By reading: `Pipeline::redate_late_batch` gives the late batch its own date as `alive_at`. That date is by the clock of whichever volume
+**Cause.** `Pipeline::redate_late_batch` gives the late batch its own date as `alive_at`. That date is by the clock of whichever volume
 answered last. `DateCheck::is_overtaken` cannot judge another volume's date, and so calls the write overtaken, and the killed process is rolled back.
 A date from before a failover should do the same.
 
-**Fix.** None yet. Have the coordinator convert `alive_at` to its own clock, as it does the batch's date.
+**Fix.** The coordinator converts `alive_at` to its own clock, by the function that converts the batch's date. That errs towards
+earlier times, so it can only call more writes overtaken.
+
+**Still open.** A date that nobody can convert counts as overtaken: one from before a failover, or of a volume that has just gone down.
+Such a write is dropped, since it might land on a colleague's save. The file's change time could decide, but only as well as the machines agree
+on the time of day.
+
+**Cost.** Such a batch may wait for one probe of the other volume's clock, and for 0.3 s if that is down.
 
 **Test.** `tests/system/test_interrupts_across_volumes.py`.
 

@@ -13,7 +13,6 @@ print("opened"), input(), open("header").read(), print("read"), input()
 os.write(file, b"new"), time.sleep(600)"""
 
 
-@pytest.mark.known_bug("down2", controls=("control",))
 @pytest.mark.lab(leases=False)  # so that the job's last verdict comes from the header's volume
 @pytest.mark.parametrize("place", ["volume", "folder"], ids=["another_volume", "control"])
 def test_a_write_from_before_control_c_is_saved_though_a_colleague_has_read_its_file(lab, place):

@@ -74,11 +74,13 @@ Time Backdating::last(Use use, Ino ino, std::string_view name, StreamId except) 
   return uses_->last_read(fact_of(static_cast<uint8_t>(use), ino, name), except);
 }
 
-DateCheck::DateCheck(Backdating& backdating, const Batch& batch, std::optional<Time> converted)
+DateCheck::DateCheck(Backdating& backdating, const Batch& batch, std::optional<Time> converted,
+                     std::optional<Time> converted_alive_at)
     : all_(backdating),
       stream_(batch.stream),
       alive_at_(batch.alive_at),
       waits_for_turn_(batch.waits_for_turn) {
+  if (converted_alive_at) alive_at_ = Date{all_.now_.epoch, *converted_alive_at, all_.now_.volume};
   if (!batch.date || batch.dated_steps == 0) return;
   const bool is_ours =
       batch.date->volume == all_.now_.volume && batch.date->epoch == all_.now_.epoch;

@@ -76,8 +76,9 @@ class Backdating {
 // Follows one batch through its steps. Those of a batch with no date are only noted.
 class DateCheck {
  public:
-  // `converted` stands in for a date that is by another volume's clock.
-  DateCheck(Backdating& backdating, const Batch& batch, std::optional<Time> converted = {});
+  // The last two stand in for dates that are by another volume's clock.
+  DateCheck(Backdating& backdating, const Batch& batch, std::optional<Time> converted = {},
+            std::optional<Time> converted_alive_at = {});
   DateCheck(const DateCheck&) = delete;
   ~DateCheck();
 
@@ -118,7 +119,7 @@ class DateCheck {
 
   Backdating& all_;
   const StreamId stream_;
-  const std::optional<Date> alive_at_;
+  std::optional<Date> alive_at_;
   const bool waits_for_turn_;
   Time date_ = 0;
   uint32_t dated_steps_ = 0;

@@ -36,38 +36,47 @@ Coordinator::Admission Coordinator::admit(const Caller& caller, const Batch& bat
   const bool follows = crossing && crossing->follows != 0;
   const bool is_dated = batch.date && batch.dated_steps > 0;
   const bool has_foreign_date = is_dated && territory_.is_another(batch.date->volume);
+  const bool has_foreign_alive_at = batch.alive_at && territory_.is_another(batch.alive_at->volume);
   const bool is_known = !waiters_.empty() && waiters_.contains({batch.stream, &caller});
   if (!is_known && crossing && (follows || !crossing->guards.empty())) {
     split(caller, batch, time_of_day);
-  } else if (!is_known && !has_foreign_date) {
+  } else if (!is_known && !has_foreign_date && !has_foreign_alive_at) {
     return {};
   }
 
   Waiter& waiter = waiter_for(caller, batch, time_of_day);
   if (waiter.step_bytes > kMostForeignStepBytes) return {.is_too_large = true};
   if (waiter.asked == 0) waiter.asked = neighbours_.now();
-  if (has_foreign_date && !waiter.has_tried_to_convert) {
-    // A date that cannot be converted is refused, and the job takes another. So it is not held up
-    // by a volume that it has merely heard from.
-    if (neighbours_.knows_clock_of(batch.date->volume)) {
-      waiter.converted_date = neighbours_.to_own_clock(*batch.date);
-    } else if (neighbours_.now() - waiter.asked < kReadLockTrustNanoseconds) {
-      return probe(waiter, batch.date->volume);
-    }
-    neighbours_.forget(waiter.question);
-    waiter.has_tried_to_convert = true;
-  }
+  if (has_foreign_date && !convert(waiter, *batch.date, waiter.date))
+    return probe(waiter, batch.date->volume);
+  if (has_foreign_alive_at && !convert(waiter, *batch.alive_at, waiter.alive_at))
+    return probe(waiter, batch.alive_at->volume);
   const std::optional<Time> date =
-      is_dated && !has_foreign_date ? batch.date->time : waiter.converted_date;
+      is_dated && !has_foreign_date ? batch.date->time : waiter.date.time;
   if (follows && !waiter.predecessor) return await_predecessor(waiter, caller, batch, date);
   if (follows && !has_passed(waiter.predecessor)) return {.is_skipped = true};
   Admission admission = check_parts(waiter, caller, date);
   admission.makes_way = waiter.refusals > 0;
   if (admission.obstacle) return admission;
-  admission.date = waiter.converted_date;
+  admission.date = waiter.date.time;
+  admission.alive_at = waiter.alive_at.time;
   waiter.asked = 0;
   if (follows) admission.floor = waiter.predecessor->floor;
   return admission;
+}
+
+// A date that cannot be converted is refused, and the job takes another. So it is not held up by a
+// volume that it has merely heard from.
+bool Coordinator::convert(Waiter& waiter, Date date, Conversion& conversion) {
+  if (conversion.was_tried) return true;
+  if (neighbours_.knows_clock_of(date.volume)) {
+    conversion.time = neighbours_.to_own_clock(date);
+  } else if (neighbours_.now() - waiter.asked < kReadLockTrustNanoseconds) {
+    return false;
+  }
+  neighbours_.forget(waiter.question);
+  conversion.was_tried = true;
+  return true;
 }
 
 Coordinator::Admission Coordinator::await_predecessor(Waiter& waiter, const Caller& caller,

@@ -32,6 +32,7 @@ class Coordinator {
     std::optional<VolumeId> unreachable;  // why, unless its predecessor did not pass
     std::optional<uint32_t> checked;      // how many foreign guesses have been judged
     std::optional<Time> date;             // by our clock, if the batch's own is by another volume's
+    std::optional<Time> alive_at;         // likewise
     std::optional<TimeFloor> floor;       // of its predecessor
   };
 
@@ -79,6 +80,11 @@ class Coordinator {
     size_t bytes = 0;  // of all his parts
     std::list<Waiter*> waiting_for_room;
   };
+  // Of another volume's date to our clock.
+  struct Conversion {
+    bool was_tried = false;
+    std::optional<Time> time;
+  };
   struct Waiter {
     uint64_t batch = 0;
     Time since = 0;         // by the time of day
@@ -86,8 +92,7 @@ class Coordinator {
     Time asked = 0;         // when it began to wait for other volumes, by the steady clock
     uint64_t question = 0;  // about its predecessor, or a probe
     std::optional<Judgement> predecessor;
-    std::optional<Time> converted_date;
-    bool has_tried_to_convert = false;
+    Conversion date, alive_at;
     bool mutates = false;
     size_t step_bytes = 0;  // of all its parts
     uint64_t heard = 0;     // the number of its latest answer among all the news
@@ -98,6 +103,8 @@ class Coordinator {
   };
 
   Waiter& waiter_for(const Caller& caller, const Batch& batch, Time time_of_day);
+  // False if that volume's clock has to be read first.
+  bool convert(Waiter& waiter, Date date, Conversion& conversion);
   Admission await_predecessor(Waiter& waiter, const Caller& caller, const Batch& batch,
                               std::optional<Time> date);
   Admission check_parts(Waiter& waiter, const Caller& caller, std::optional<Time> date);
