@@ -27,7 +27,6 @@ def client_with_a_header(lab):
     return ann
 
 
-@pytest.mark.known_bug("down6", controls=("control",))
 @pytest.mark.parametrize("mebibytes", [200, 1], ids=["large", "control"])
 def test_a_killed_jobs_lock_passes_on_however_much_it_has_waiting_for_another_group(lab, mebibytes):
     """P42, P75: the daemon stops reading a job that has 64 MiB unanswered, and so never sees that its socket has closed."""

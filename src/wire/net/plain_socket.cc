@@ -29,6 +29,7 @@ void PlainSocket::deliver() {
     if (!is_admitted_) {
       if (!socket_.is_open()) return finish();
       is_paused_ = true;
+      watch_for_hang_up();
       return make_room(filled_ - taken_);
     }
     if (filled_ - taken_ - sizeof length < length) break;
@@ -46,6 +47,15 @@ void PlainSocket::deliver() {
                             if (error) return finish();
                             deliver();
                           });
+}
+
+void PlainSocket::watch_for_hang_up() {
+  if (std::exchange(is_watching_, true)) return;
+  socket_.async_wait(Socket::wait_error, [this, self = shared_from_this()](std::error_code) {
+    is_watching_ = false;
+    resume();
+    if (std::exchange(is_paused_, false)) finish();
+  });
 }
 
 // Keeps what has not been taken, which must fit.

@@ -13,9 +13,10 @@ class PlainSocket : public std::enable_shared_from_this<PlainSocket> {
 
   struct Handlers {
     std::function<bool(std::string_view)> on_message;  // false closes the socket
-    std::function<void()> on_close;  // once, after every whole message that arrived
+    std::function<void()> on_close;  // once, after every whole message that was admitted
     std::function<void()> on_sent;   // some of what was unsent has left, or has been dropped
-    // Asked before a message of this length is read. After false, nothing is until resume().
+    // Asked before a message of this length is read. After false, nothing is until resume(). If the
+    // peer hangs up meanwhile, what is unread is dropped.
     std::function<bool(size_t)> admit;
   };
 
@@ -31,6 +32,7 @@ class PlainSocket : public std::enable_shared_from_this<PlainSocket> {
 
  private:
   void deliver();
+  void watch_for_hang_up();
   void make_room(size_t bytes);
   void finish();
   void write();
@@ -41,6 +43,7 @@ class PlainSocket : public std::enable_shared_from_this<PlainSocket> {
   size_t taken_ = 0, filled_ = 0;
   bool is_admitted_ = false;  // the message at `taken_`
   bool is_paused_ = false;
+  bool is_watching_ = false;  // for a hang-up
   std::string out_, writing_;
 };
 
