@@ -7,7 +7,6 @@ import pytest
 from operator_rig import ends_within
 
 
-@pytest.mark.known_bug("down8", controls=("control",))
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("listed", [1, 2], ids=["discovered", "control"])
 def test_a_further_volume_of_a_group_that_is_in_use_is_found_while_group_1_is_down(lab, listed):

@@ -92,6 +92,8 @@ class Link {
   // By what the servers have said. Empty while none has answered.
   std::optional<bool> is_volume_known() const;
   std::string sequencer() const;
+  // Those that it was given, and those that it has been sent on to.
+  const std::vector<std::string>& servers() const { return options_.servers; }
   uint64_t bytes_sent() const;
   uint64_t bytes_received() const;
   const LogPoints& seen() const { return seen_; }

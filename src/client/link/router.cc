@@ -77,12 +77,17 @@ Link& Router::link(VolumeId volume) {
   return made;
 }
 
-// All the configured ones may have been replaced since this client started.
+// All the configured ones may have been replaced since this client started, or be down.
 std::vector<std::string> Router::known_servers() const {
   std::vector<std::string> servers = options_.servers;
-  const auto first = links_.find(options_.volume);
-  const std::string found = first == links_.end() ? "" : first->second.sequencer();
-  if (!found.empty() && std::ranges::count(servers, found) == 0) servers.push_back(found);
+  const auto add = [&](const std::string& found) {
+    // The new link needs room for those that it may be sent on to.
+    if (!found.empty() && servers.size() < kMaxKnownServers / 2 &&
+        std::ranges::count(servers, found) == 0)
+      servers.push_back(found);
+  };
+  for (const auto& [volume, link] : links_) add(link.sequencer());
+  for (const auto& [volume, link] : links_) std::ranges::for_each(link.servers(), add);
   return servers;
 }
 
