@@ -8,7 +8,6 @@ from harness.stale import PAUSE
 from test_ended_jobs import has_no_batches
 
 
-@pytest.mark.known_bug("down4", controls=("control",))
 @pytest.mark.lab(servers=2, groups=2, seconds=600)
 @pytest.mark.parametrize("is_down", [True, False], ids=["group_1_down", "control"])
 def test_any_number_of_jobs_start_in_a_healthy_volume_while_group_1_is_down(lab, is_down):

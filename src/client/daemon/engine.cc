@@ -432,16 +432,19 @@ void Engine::take_numbers(uint64_t count, std::function<void(Result<InoRange>)> 
 }
 
 void Engine::serve_takers() {
+  constexpr uint64_t kRationedInos = 32;
   while (!takers_.empty() && !leases_.empty()) {
     InoRange& lease = leases_.front();
-    if (lease.count < takers_.front().count) {
+    // Only the root volume has more, and it may be down for long.
+    const uint64_t count = std::min(takers_.front().count, leasing_ ? kRationedInos : kLeaseInos);
+    if (lease.count < count) {
       leases_.pop_front();
       continue;
     }
     const Taker taker = std::move(takers_.front());
     takers_.pop_front();
-    lease.count -= taker.count;
-    taker.done(InoRange{std::exchange(lease.first, lease.first + taker.count), taker.count});
+    lease.count -= count;
+    taker.done(InoRange{std::exchange(lease.first, lease.first + count), count});
   }
   if (leasing_ || (!leases_.empty() && leases_.back().count > kLeaseInos / 2)) return;
   leasing_ = true;

@@ -41,7 +41,7 @@ class Engine {
   void want(Want want, DemandFetcher::Done done, StreamId job = {});
   // See Client::refresh.
   void refresh(std::vector<Ino> inos, std::function<void(Result<std::vector<Ino>>)> done);
-  // Numbers for inodes and streams. `count` is far below kLeaseInos.
+  // Numbers for inodes and streams. `count` is far below kLeaseInos. Fewer come if they are short.
   void take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done);
   void hold(Ino ino);
   void release(Ino ino);
