@@ -6,7 +6,6 @@ import pytest
 from harness.stale import PAUSE, await_rest
 
 
-@pytest.mark.known_bug("down3", controls=("control",))
 @pytest.mark.parametrize("place", ["projects/chip/volume", "projects/chip/folder"], ids=["root_of_a_volume", "control"])
 def test_the_time_of_a_volumes_root_is_ordered_with_a_look_at_local_disk(lab, place):
     """P1, P21: a job makes a file and reads local disk, and an outsider does the reverse. One must see the other.
