@@ -7,6 +7,7 @@ import pytest
 from controls import job_or_waiting
 from harness import local
 from harness.stale import PAUSE, Stale
+from outsider_rig import python
 
 CRASHES = "__attribute__((noinline)) int culprit(int* p) { return *p; }\nint main() { return culprit(0); }"
 
@@ -138,14 +139,9 @@ int main() {
 }"""
 
 
-@pytest.mark.known_bug("user3", controls=["control"])
 @pytest.mark.parametrize("language, flags", [("c", ()), ("rust", ()), ("c", ("--wait",))], ids=["c", "rust", "control"])
 def test_a_program_of_the_share_finds_its_own_file_in_its_maps(lab, language, flags):
-    """P1, P104, P139; differences.md excepts only leased shared mappings.
-
-    /proc/self/maps names a program or library of the share "/memfd:ahead-copy (deleted)", or as a piece of the cache. So a tool
-    that finds its installation that way fails, and a Rust program's backtrace is empty. Private mappings are copies
-    (run/runtime/vfs/content.cc:385), and vfs/proc_texts.cc does not correct `maps`."""
+    """P1, P104, P139. Tools find their installation that way, and Rust its symbols for a backtrace."""
     office = lab.client("office")
     if language == "c":
         build(office, FINDS_ITSELF)
@@ -155,6 +151,37 @@ def test_a_program_of_the_share_finds_its_own_file_in_its_maps(lab, language, fl
             pytest.skip("no rustc")
         build(office, 'fn main() { panic!("stop") }', "--crate-name program -g", compiler="rustc")
         assert "program::main" in office.run("RUST_BACKTRACE=1 ./program", *flags, status=101).errors
+
+
+@pytest.mark.parametrize("flags", [(), ("--chaos", "10")], ids=["calm", "chaos"])
+def test_maps_describes_files_of_the_share_as_the_mount_does(lab, flags):
+    office = lab.client("office", "2ms")
+    for name, page in ("small.so", 4096), ("aligned.so", 1 << 21):
+        build(office, "char zeros[99999]; int one = 1; int f() {}", f"-shared -fPIC -Wl,-z,max-page-size={page}", name=name)
+    office.plain("head -c 3M /dev/urandom >large; echo a >$'new\\nline'; echo b >shared; ln shared other")
+    script = python(r"""import _ctypes, mmap, os, subprocess
+def show(text):
+    for fields in (line.split(None, 5) for line in text.splitlines() if os.getcwd() in line and "---p" not in line):
+        (start, end), status = fields[0].split("-"), os.stat(fields[5].replace("\\012", "\n"))
+        assert fields[3:5] == [f"{os.major(status.st_dev):02x}:{os.minor(status.st_dev):02x}", str(status.st_ino)], fields
+        yield fields[5], fields[2], int(end, 16) - int(start, 16), fields[1]
+libraries = [_ctypes.dlopen(name) for name in ("./small.so", "./aligned.so")]
+kept = [mmap.mmap(os.open(name, 0), 0, kind, mmap.PROT_READ, offset=offset)
+        for name, kind, offset in [("large", 2, 8192), ("new\nline", 2, 0), ("other", 2, 0), ("shared", 1, 0)]]
+print(*sorted(show(open("/proc/self/maps").read())), sep="\n")
+print(sorted({one[0] for one in show(open("/proc/self/smaps").read())}))
+_ctypes.dlclose(libraries[1]), _ctypes.dlopen("libstdc++.so.6")
+print(*sorted(show(subprocess.check_output(["cat", f"/proc/{os.getpid()}/maps"], text=True))), sep="\n")""")
+    expected = office.plain(script).output
+    assert "aligned.so" in expected and office.run(script, *flags, timeout=100).output == expected
+
+
+def test_a_local_program_that_was_started_with_a_held_change_finds_its_file_in_its_maps(lab):
+    (lab.scratch / "finds.c").write_text(FINDS_ITSELF)
+    local("cc -o finds finds.c", lab.scratch)
+    stale = Stale(lab, f"{PAUSE}; read v <header; cd {lab.scratch}; chmod 750 finds; ./finds", change=":")
+    stale.office.link("--heal")
+    assert stale.job.finish().output == f"{lab.scratch}/finds\n"
 
 
 @pytest.mark.parametrize("how", ["static_libasan", "static_liblsan", "stripped", "only_linked", "preloaded", "control"])

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace ahead::run {
 
@@ -26,6 +27,8 @@ struct ProcName {
     comm,
     open_file,  // /proc/PID/fdinfo/N
     statm,      // the kernel's, except for a zombie
+    maps,       // see vfs/proc_maps.h
+    smaps,
   };
 
   bool operator==(const ProcName&) const = default;
@@ -48,6 +51,7 @@ struct ProcText {
 
   uint32_t serial;
   size_t size;
+  std::span<char> mapped;  // holds it in place of `bytes`, unless it is empty
   char bytes[kLongest];
 };
 

@@ -74,4 +74,8 @@ long sys_execveat(int base, const char* path, const char* const* arguments,
 // kernel starts at zero. No other needs the trap, and ABC, the logic optimiser, times every step.
 void trap_processor_clocks();
 
+// In mm/table.cc. Adds a process's MappedNames to an array, in which a later one hides an earlier.
+class LongText;
+long copy_mapped_names(const ProcName& owner, LongText& names);
+
 }  // namespace ahead::run

@@ -9,7 +9,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/loader/elf.h"
 #include "run/runtime/syscalls/io.h"
-#include "run/runtime/syscalls/memory.h"
+#include "run/runtime/syscalls/named_mappings.h"
 #include "run/runtime/syscalls/open.h"
 
 extern "C" const char _end[];
@@ -35,9 +35,9 @@ long map_segment(int fd, const ElfImage::Segment& segment, uint64_t bias) {
   const uint64_t mapped_end = segment.file_bytes ? round_up(file_end, kPage) : first_page;
   if (segment.file_bytes) {
     AHEAD_PASS(retry_on_restart([&] {
-      return sys_mmap(reinterpret_cast<void*>(first_page), mapped_end - first_page,
-                      segment.protection, MAP_PRIVATE | MAP_FIXED | MAP_DENYWRITE, fd,
-                      segment.file_offset / kPage * kPage);
+      return map_and_name(reinterpret_cast<void*>(first_page), mapped_end - first_page,
+                          segment.protection, MAP_PRIVATE | MAP_FIXED | MAP_DENYWRITE, fd,
+                          segment.file_offset / kPage * kPage);
     }));
     if (end > file_end && segment.protection & PROT_WRITE)
       memset(reinterpret_cast<void*>(file_end), 0, mapped_end - file_end);

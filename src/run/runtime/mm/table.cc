@@ -2,6 +2,9 @@
 
 #include <cstring>
 
+#include "run/runtime/kernel/upcalls.h"
+#include "run/runtime/vfs/other_processes.h"
+
 namespace ahead::run {
 namespace {
 
@@ -10,6 +13,20 @@ constexpr size_t kHugePage = 2 * kMiB;
 constexpr size_t kEntriesForOneCall = 8;
 
 }  // namespace
+
+void UntrackedNames::add(const MappedName& name) {
+  count -= std::ranges::remove_if(all(), [&](const MappedName& old) {
+             return name.start <= old.start && old.end <= name.end;
+           }).size();
+  if (count < std::size(entries)) entries[count++] = name;
+}
+
+void UntrackedNames::hide(char* start, size_t length) {
+  const auto overlaps = [&](const MappedName& old) {
+    return old.start < start + length && start < old.end;
+  };
+  if (std::ranges::any_of(all(), overlaps)) add({.start = start, .end = start + length});
+}
 
 // The entries are left as the kernel has zeroed them, so only those in use take memory.
 MappingTable* MappingTable::with_room() {
@@ -128,6 +145,34 @@ char* MappingTable::reserve(size_t length) {
     }
   }
   return nullptr;
+}
+
+long copy_mapped_names(const ProcName& owner, LongText& names) {
+  const auto copy = [&](uintptr_t address, auto& value) {
+    return copy_tables_of(owner, address, &value, sizeof value);
+  };
+  const auto add = [&](const MappedName& name) {
+    return names.add({reinterpret_cast<const char*>(&name), sizeof name});
+  };
+  MappingTable* table = program().borrows_memory ? program().parents_mappings : program().mappings;
+  if (owner.pid != process().pid) AHEAD_PASS(copy(job().open_file_places.mappings_at, table));
+  if (!table) return 0;
+  size_t count;
+  AHEAD_PASS(copy(as_word(&table->untracked.count), count));
+  for (size_t i = 0; i < std::min(count, std::size(table->untracked.entries)); i++) {
+    MappedName name;
+    AHEAD_PASS(copy(as_word(&table->untracked.entries[i]), name) ?: add(name));
+  }
+  const InoTable places = MappingTable::ino_table();
+  const uintptr_t first = as_word(table) + places.first_at - offsetof(Mapping, ino);
+  AHEAD_PASS(copy(as_word(table) + places.count_at, count));
+  for (size_t i = 0; i < std::min<size_t>(count, kMaxMappings); i++) {
+    Mapping mapping;
+    AHEAD_PASS(
+        copy(first + i * sizeof mapping, mapping)
+            ?: add({mapping.start, mapping.end(), mapping.offset, mapping.opened_as, mapping.id}));
+  }
+  return 0;
 }
 
 }  // namespace ahead::run

@@ -10,13 +10,12 @@
 
 #include <sys/mman.h>
 
+#include "run/runtime/kernel/arena.h"
 #include "run/runtime/kernel/waiting.h"
 #include "run/runtime/vfs/mapped_looks.h"
+#include "run/runtime/vfs/proc_maps.h"
 
 namespace ahead::run {
-
-// Between the runtime and the lowest program, where the sanitizers expect a program's memory.
-inline constexpr uintptr_t kArena = 0x5520'0000'0000, kArenaBytes = 128 * kGiB;
 
 inline bool is_in_arena(const void* address) { return as_word(address) - kArena < kArenaBytes; }
 inline size_t whole_pages(size_t length) { return (length + kPage - 1) / kPage * kPage; }
@@ -64,6 +63,7 @@ struct Mapping {
 
   // Its file, if it has one: of the share, or local.
   Ino ino{};
+  SharedFile opened_as;  // for vfs/proc_maps.h
   FileId id;
   uint64_t offset = 0;
   ValidatedVersion validated;  // of the content that a copy shows, or real pages at least
@@ -73,6 +73,18 @@ struct Mapping {
   // descriptor until it is closed, and the description afterwards.
   int fd = -1;
   Description* description = nullptr;
+};
+
+// Of what a loader has laid over memory of its own, which the table does not list. Nobody tells
+// when that is unmapped, so a later entry hides an earlier one.
+struct UntrackedNames {
+  std::span<MappedName> all() { return {entries, count}; }
+  void add(const MappedName& name);
+  // Another file has been mapped there.
+  void hide(char* start, size_t length);
+
+  size_t count;
+  MappedName entries[kMaxMappings / 4];
 };
 
 // Sorted by address. Adding or removing an entry moves the others.
@@ -126,6 +138,7 @@ class MappingTable {
 
  public:
   MappedLooks looks;  // last, so that the members above share a page
+  UntrackedNames untracked;
 };
 
 // Empty if the process has no table. A vfork child uses its parent's only in access.cc.

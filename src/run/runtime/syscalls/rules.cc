@@ -12,6 +12,7 @@
 #include "run/runtime/syscalls/locks.h"
 #include "run/runtime/syscalls/memory.h"
 #include "run/runtime/syscalls/mutexes.h"
+#include "run/runtime/syscalls/named_mappings.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/older.h"
@@ -85,7 +86,7 @@ constexpr Rule kRules[] = {
     BY(waits, mlockall, claim_for_real_process), UNTRAPPED(munlock),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), STORES(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), BY(harmless, pkey_mprotect, sys_mprotect),
-    OWN(undoable, mmap), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning), OWN(waits, remap_file_pages),
+    BY(undoable, mmap, map_and_name), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning), OWN(waits, remap_file_pages),
     OWN(undoable, memfd_create), REFUSED(userfaultfd), REFUSED(mseal),
 
     // Reading and writing.

@@ -112,6 +112,16 @@ long depend_on_process(pid_t pid, pid_t real_pid) {
   });
 }
 
+long copy_tables_of(const ProcName& owner, uintptr_t address, void* copy, size_t size) {
+  if (owner.pid == process().pid) return memcpy(copy, reinterpret_cast<void*>(address), size), 0;
+  PeekedBytes bytes;
+  for (size_t done = 0; done < size; done += bytes.size()) {
+    AHEAD_PASS(peek(owner, address + done, bytes));
+    memcpy(static_cast<char*>(copy) + done, bytes.data(), std::min(bytes.size(), size - done));
+  }
+  return 0;
+}
+
 long find_cwd_of(const ProcName& owner, SharedFile& folder) {
   constexpr size_t kMountAt =
       offsetof(ExecPersistentState, cwd_mount) - offsetof(ExecPersistentState, cwd);

@@ -24,6 +24,9 @@ long find_file_of(const ProcName& owner, int fd, SharedFile& file);
 // A copy of the entry, which may be changing unless it is the caller's own.
 long find_descriptor_of(const ProcName& owner, int fd, Descriptor& entry);
 
+// Of the runtime's own tables in that process, which may be the caller.
+long copy_tables_of(const ProcName& owner, uintptr_t address, void* copy, size_t size);
+
 // The kernel runs the runtime, but knows a local program by its mapping, also once it has been
 // moved or removed. Gives what /proc/PID/exe reads for such a one.
 long read_program_link(const ProcName& owner, Path& text);

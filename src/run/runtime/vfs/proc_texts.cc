@@ -1,11 +1,14 @@
 #include "run/runtime/vfs/proc_texts.h"
 
+#include <sys/mman.h>
+
 #include <bit>
 
 #include "run/runtime/kernel/kept_limits.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/other_processes.h"
+#include "run/runtime/vfs/proc_maps.h"
 #include "run/runtime/vfs/proc_open_files.h"
 #include "run/runtime/vfs/proc_view.h"
 
@@ -263,19 +266,31 @@ long generate(const ProcName& name, Text& text) {
   return is_read ? 0 : -ESRCH;
 }
 
+ProcText& take_oldest_text() {
+  ProcText& oldest = *std::ranges::min_element(program().proc_texts, {}, &ProcText::serial);
+  if (!oldest.mapped.empty()) sys(SYS_munmap, oldest.mapped.data(), oldest.mapped.size());
+  oldest.serial = 0, oldest.mapped = {};
+  return oldest;
+}
+
 // Like the kernel, it writes the text anew for a reader who has lost its place.
 long find_text(int fd, uint64_t offset, const ProcText*& found) {
   ProcName& name = descriptor(fd).proc;
   const std::span<ProcText> kept = program().proc_texts;
   const auto same = std::ranges::find(kept, name.text, &ProcText::serial);
   if (offset > 0 && name.text != 0 && same != kept.end()) return found = &*same, 0;
+  // Not later, or the list of mappings would have one that has gone.
+  take_oldest_text();
   Text text;
-  AHEAD_PASS(generate(name, text));
+  LongText maps;
+  const bool is_long = name.kind == Kind::maps || name.kind == Kind::smaps;
+  AHEAD_PASS(is_long ? describe_mappings(name, maps) : generate(name, text));
   AHEAD_PASS(await_verdict());
   name.text = static_cast<uint32_t>(++job().questions);
-  ProcText& fresh = *std::ranges::min_element(kept, {}, &ProcText::serial);
+  ProcText& fresh = take_oldest_text();
   fresh.serial = name.text;
-  fresh.size = text.view().copy(fresh.bytes, sizeof fresh.bytes);
+  fresh.size = is_long ? maps.view().size() : text.view().copy(fresh.bytes, sizeof fresh.bytes);
+  fresh.mapped = maps.release();
   found = &fresh;
   return 0;
 }
@@ -302,8 +317,8 @@ long read_proc_text(int fd, std::span<char> bytes, uint64_t offset) {
   }
   const ProcText* text;
   AHEAD_PASS(find_text(fd, offset, text));
-  const std::string_view rest =
-      std::string_view(text->bytes, text->size).substr(std::min(offset, text->size));
+  const std::string_view rest = std::string_view(text->mapped.data() ?: text->bytes, text->size)
+                                    .substr(std::min(offset, text->size));
   const long size = UserBuffer(bytes).fit(rest.size());
   AHEAD_PASS(size);
   return try_using(bytes, [&] { rest.copy(bytes.data(), size); }) ? size : -EFAULT;

@@ -26,7 +26,8 @@ Kind kind_in_process(std::string_view name, bool is_last) {
   constexpr std::pair<std::string_view, Kind> kKinds[] = {
       {"", Kind::process},      {"fd", Kind::descriptors},    {"stat", Kind::stat},
       {"status", Kind::status}, {"children", Kind::children}, {"limits", Kind::limits},
-      {"comm", Kind::comm},     {"statm", Kind::statm}};
+      {"comm", Kind::comm},     {"statm", Kind::statm},       {"maps", Kind::maps},
+      {"smaps", Kind::smaps}};
   if (name == "fdinfo" && is_last) return Kind::offsets;
   for (const auto& [known, kind] : kKinds) {
     if (name == known) return is_last ? kind : Kind::none;
