@@ -7,7 +7,7 @@ Found by: a tester of the fixes to jobs
 
 **Cause.** From reading the code: `LostStores::hear` takes a loss in any file that the job has ever mapped for writing as the job's own.
 
-**Fix.** Only losses count from while the job had the file mapped, or a [killed mapper's stores](an-original-went-before-a-killed-workers-stores.md) were on their way. So it reads the daemon's list as each mapping ends.
+**Fix.** Only losses count from while the job had the file mapped, or a killed mapper's stores were on their way. So it reads the daemon's list as each mapping ends.
 While both have the file mapped, nobody can tell whose stores a page had.
 
 **Test.** `test_a_job_whose_own_stores_are_saved_outlasts_anothers_loss`.
