@@ -2,7 +2,7 @@
 import pytest
 from harness.googletest import cases_of, run_case
 
-KNOWN_BUGS = {"HolesOfOthers.CountingThemStallsNobodyElse/trigger": "seat3"}
+KNOWN_BUGS = {}
 UNSANITIZED = (
     "WatchesOnManyConnectionsTakeNoGreatMemory",  # A sanitizer keeps freed memory.
     "OneUserCannotUseUpTheSharesNumbers",  # It makes millions of requests, which take a sanitized server too long.

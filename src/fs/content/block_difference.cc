@@ -2,17 +2,38 @@
 
 #include <algorithm>
 
-#include "fs/blocks.h"
-
 namespace ahead::inline fs {
 
-Status visit_changed_holes(const Tree& before, const Tree& after, const ChunkSource& source,
-                           const BlockVisitor& visit, uint64_t first_block) {
+Result<uint64_t> BlockCounter::count(const Tree& tree) {
+  constexpr size_t kMostKnown = 1 << 18;
+  if (tree.root.empty() || tree.height == 0) return uint64_t{!tree.root.empty()};
+  auto& known = known_[tree.height];
+  if (const auto found = known.find(tree.root); found != known.end()) return found->second;
+  const Result<std::string> index = source_(tree.root);
+  AHEAD_TRY(index);
+  uint64_t blocks = 0;
+  for (uint64_t child = 0; child < kFanOut; child++) {
+    const Result<uint64_t> below = count({child_of(*index, child), tree.height - 1});
+    AHEAD_TRY(below);
+    blocks += *below;
+  }
+  if (known.size() == kMostKnown) known.clear();
+  return known[tree.root] = blocks;
+}
+
+Status compare_holes(const Tree& before, const Tree& after, const ChunkSource& source,
+                     BlockCounter& counter, BlockDifference& found, uint64_t first_block) {
   if (before.root == after.root && (before.height == after.height || before.root.empty()))
     return {};
+  if (after.root.empty()) {
+    const Result<uint64_t> dropped = counter.count(before);
+    AHEAD_TRY(dropped);
+    found.emptied += *dropped;
+    return {};
+  }
   const int height = std::max(before.height, after.height);
   if (height == 0) {
-    if (before.root.empty() || after.root.empty()) visit(first_block, before.root.empty());
+    if (before.root.empty()) found.filled.push_back(first_block);
     return {};
   }
   const auto index_of = [&](const Tree& tree) {
@@ -26,9 +47,8 @@ Status visit_changed_holes(const Tree& before, const Tree& after, const ChunkSou
     const auto below = [&](const Tree& tree, std::string_view index) {
       return tree.height < height && child == 0 ? tree : Tree{child_of(index, child), height - 1};
     };
-    AHEAD_TRY(visit_changed_holes(below(before, *old_index), below(after, *new_index), source,
-                                  visit,
-                                  first_block + child * (span_at(height - 1) / kBlockBytes)));
+    AHEAD_TRY(compare_holes(below(before, *old_index), below(after, *new_index), source, counter,
+                            found, first_block + child * (span_at(height - 1) / kBlockBytes)));
   }
   return {};
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "fs/content/block_difference.h"
 #include "fs/holes.h"
 
 namespace ahead::inline fs {
@@ -191,13 +190,25 @@ uint64_t Draft::bytes_to_hash() const {
   return total;
 }
 
+uint64_t Draft::bytes_to_count() const {
+  if (!old_holes_ || old_root_.empty()) return 0;
+  const auto indexes_over = [](uint64_t bytes) {
+    return (bytes / span_at(1) + 1) * kIndexChunkBytes;
+  };
+  uint64_t total = *old_holes_ == 0 ? indexes_over(old_size_) : 0;
+  for (const auto& [start, extent] : extents_) {
+    if (!extent.bytes) total += indexes_over(extent.end - start);
+  }
+  return total;
+}
+
 Result<Hash> Draft::finish(const ChunkSource& source, const ChunkSink& sink,
                            BlockHashes* known) const {
   return Builder(*this, source, sink, known)
       .build(height_for(size_), 0, {old_root_, height_for(old_size_)});
 }
 
-Result<Hash> Draft::finish(const ChunkSource& source, const ChunkSink& sink,
+Result<Hash> Draft::finish(const ChunkSource& source, const ChunkSink& sink, BlockCounter& counter,
                            HoleCount& count) const {
   if (!old_holes_) return finish(source, sink);
   std::unordered_map<Hash, std::string> new_indexes;
@@ -211,14 +222,12 @@ Result<Hash> Draft::finish(const ChunkSource& source, const ChunkSink& sink,
     return made == new_indexes.end() ? source(hash) : Result(made->second);
   };
   const Tree old{old_root_, height_for(old_size_)};
-  uint64_t full = *old_holes_ == 0 ? 0 : blocks_in(old_size_) - *old_holes_;
-  if (*old_holes_ == 0)
-    AHEAD_TRY(visit_changed_holes({}, old, source, [&](uint64_t, bool) { full++; }));
-  AHEAD_TRY(visit_changed_holes(old, {*root, height_for(size_)}, indexes,
-                                [&](uint64_t block, bool is_filled) {
-                                  is_filled ? full++ : full--;
-                                  if (is_filled) count.filled.push_back(block);
-                                }));
+  uint64_t full = blocks_in(old_size_) - *old_holes_;
+  if (*old_holes_ == 0) AHEAD_TRY(assign(full, counter.count(old)));
+  BlockDifference changed;
+  AHEAD_TRY(compare_holes(old, {*root, height_for(size_)}, indexes, counter, changed));
+  full += changed.filled.size() - changed.emptied;
+  count.filled = std::move(changed.filled);
   count.holes = blocks_in(size_) - std::min(full, blocks_in(size_));
   return root;
 }

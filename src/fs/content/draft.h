@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "fs/content/block_difference.h"
 #include "fs/content/block_hashes.h"
 #include "fs/mutation.h"
 
@@ -35,6 +36,8 @@ class Draft {
   uint64_t size() const { return size_; }
   // About how many bytes finish() will hash, and not fewer.
   uint64_t bytes_to_hash() const;
+  // About how many bytes of index chunks it may read besides, to count the holes.
+  uint64_t bytes_to_count() const;
   bool starts_as(const Draft& other) const {
     return old_root_ == other.old_root_ && old_size_ == other.old_size_ &&
            old_holes_ == other.old_holes_;
@@ -44,7 +47,8 @@ class Draft {
   Result<Hash> finish(const ChunkSource& source, const ChunkSink& sink,
                       BlockHashes* known = nullptr) const;
   // The same, and it fills in `count` if counts_holes(). For that it reads further index chunks.
-  Result<Hash> finish(const ChunkSource& source, const ChunkSink& sink, HoleCount& count) const;
+  Result<Hash> finish(const ChunkSource& source, const ChunkSink& sink, BlockCounter& counter,
+                      HoleCount& count) const;
 
  private:
   class Builder;

@@ -21,11 +21,14 @@ std::optional<std::string> patch_for(const Chunk& chunk, const Hash& origin, std
 
 ContentJob::ContentJob(Drafts drafts, const PendingChunks& pending, const State& store)
     : drafts_(std::move(drafts)), pending_(pending), store_(store) {
-  for (const auto& [ino, draft] : drafts_) bytes_to_hash_ += draft.bytes_to_hash();
+  for (const auto& [ino, draft] : drafts_) {
+    bytes_to_hash_ += draft.bytes_to_hash();
+    bytes_to_count_ += draft.bytes_to_count();
+  }
 }
 
 bool ContentJob::run_from_memory() {
-  if (!build(false)) return false;
+  if (bytes_to_count_ > kInlineContentBytes || !build(false)) return false;
   status_ = {};
   return true;
 }
@@ -69,9 +72,14 @@ Status ContentJob::build(bool may_read_store) {
         {hash, std::make_shared<const std::string>(std::move(chunk.bytes)), std::move(patch)});
   };
 
+  BlockCounter counter([&](const Hash& hash) {
+    path.clear();  // nothing is built any more on what has been read
+    return source(hash);
+  });
+
   for (const auto& [ino, draft] : drafts_) {
     HoleCount count;
-    const Result<Hash> root = draft.finish(source, sink, count);
+    const Result<Hash> root = draft.finish(source, sink, counter, count);
     AHEAD_TRY(root);
     if (draft.counts_holes()) holes_[ino] = std::move(count);
     roots_.emplace_back(ino, *root);

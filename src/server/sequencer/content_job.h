@@ -27,11 +27,14 @@ class ContentJob {
   ContentJob(Drafts drafts, const PendingChunks& pending, const State& store);
 
   uint64_t bytes_to_hash() const { return bytes_to_hash_; }
+  // With those that it may read to count holes, which no client can foresee or be refused for.
+  uint64_t bytes_to_handle() const { return bytes_to_hash_ + bytes_to_count_; }
   const Drafts& drafts() const { return drafts_; }
 
   // On any thread.
   void run() { status_ = build(true); }
-  // Does the work only if it needs no read from the store. Returns whether it did.
+  // Does the work only if it needs no read from the store, and has few holes to count. Returns
+  // whether it did.
   bool run_from_memory();
 
   // Whether it began from the same contents as `drafts`, which are of the same batch.
@@ -50,7 +53,7 @@ class ContentJob {
   const Drafts drafts_;
   const PendingChunks& pending_;
   const State& store_;
-  uint64_t bytes_to_hash_ = 0;
+  uint64_t bytes_to_hash_ = 0, bytes_to_count_ = 0;
 
   Status status_ = Error{EINVAL, "a content job has not been run"};
   std::vector<std::pair<Ino, Hash>> roots_;

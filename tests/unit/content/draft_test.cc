@@ -81,5 +81,31 @@ TEST_F(DraftTest, HolesAreFreeAndReplacingReadsNothing) {
   EXPECT_EQ(reads, 0);
 }
 
+TEST(Draft, CopiesOfOneFileHaveTheirHolesCountedByOneReadingOfItsIndexes) {
+  constexpr uint64_t kIndexes = 40, kSize = kIndexes * span_at(1);
+  std::unordered_map<Hash, std::string> chunks;
+  const ChunkSource source = [&](const Hash& hash) { return Result(chunks.at(hash)); };
+  const ChunkSink sink = [&](const Hash& hash, Chunk chunk, const Hash&) {
+    chunks[hash] = std::move(chunk.bytes);
+  };
+  Draft original;
+  for (uint64_t index = 0; index < kIndexes; index++)
+    original.write(index * span_at(1) + index, "x");
+  const Hash root = *original.finish(source, sink);
+
+  size_t reads = 0;
+  BlockCounter counter([&](const Hash& hash) { return reads++, source(hash); });
+  for (uint64_t kept = 0; kept < kIndexes; kept++) {
+    Draft copy(root, kSize);
+    copy.count_holes(0);
+    copy.resize(kept * span_at(1));
+    EXPECT_GE(copy.bytes_to_count(), kIndexes * kIndexChunkBytes);
+    HoleCount count;
+    ASSERT_TRUE(copy.finish(source, sink, counter, count));
+    EXPECT_EQ(count.holes, kept * (kFanOut - 1));
+  }
+  EXPECT_EQ(reads, kIndexes + 1);
+}
+
 }  // namespace
 }  // namespace ahead

@@ -194,7 +194,7 @@ Scheduler::Queue& Scheduler::split_off_stream(Queue& queue) {
 
 void Scheduler::wait_for_own_job(Queue& queue) {
   Queue& own = split_off_stream(queue);
-  const bool is_large = own.work.front().job->bytes_to_hash() > kSmallContentJobBytes;
+  const bool is_large = own.work.front().job->bytes_to_handle() > kSmallContentJobBytes;
   own.user_->waiting_jobs[is_large].push_back(&own);
   start_jobs(*own.user_, is_large);
 }
