@@ -39,7 +39,6 @@ def dropping(directory, word):
 
 
 @pytest.mark.lab(settings=['directory_refresh = "400ms"'])
-@pytest.mark.known_bug("seat2", controls=("control",))
 @pytest.mark.parametrize("word", [b"memberUid", b"objectClass"], ids=["only_groups", "control"])
 def test_nobody_gains_access_while_searches_for_groups_fail(lab, root, word):  # noqa: F811
     """P91, P120. In the control every search fails."""

@@ -15,6 +15,7 @@
 #include <memory>
 
 #include "base/clock.h"
+#include "server/frontend/whole_account.h"
 #include "wire/trust/credentials.h"
 
 namespace ahead::server {
@@ -25,7 +26,7 @@ class UserDirectory {
   using Hear = std::function<void(Result<Identity>)>;
 
   // An answer is asked for again after `refresh`, and is too old after two and a half times that.
-  explicit UserDirectory(Clock::duration refresh, LookUp look_up = look_up_account);
+  explicit UserDirectory(Clock::duration refresh, LookUp look_up = look_up_whole_account);
   ~UserDirectory() { stop(); }
   // Nobody hears anything after this.
   void stop();
