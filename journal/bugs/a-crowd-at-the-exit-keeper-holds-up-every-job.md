@@ -6,11 +6,14 @@ Found by: a tester of shared hosts and rights
 **How it showed.** With a job of her own making, a user of a shared host left 1,000 processes waiting to end, while 2,000 threads asked for deaths.
 Another user's `ahead run -- true` took 10 s in place of 0.05 s.
 
-**Cause.** By the code: after each request, `ProcessExits::advance` compares every listener with every closing, on the one thread that serves all
+**Cause.** After each request, `ProcessExits::advance` compares every listener with every closing, on the one thread that serves all
 users. Neither is capped.
 
-**Fix.** None yet. Keep both by ticket, look only at the ticket that a request names, and allow one sleeping listener for each.
+**Fix.** Closings are kept by ticket and pid, so a request looks only at its own. One that can be answered is at once. The look at all waiters is now linear, and with
+over 256 of them it takes at most a fifth of the thread's time. A job can have 64 closings under one pid.
 
-**Test.** `test_one_users_dying_processes_hold_up_no_other_users_job`, an expected failure.
+**Cost.** With such a crowd, a job's end can come a few milliseconds later. The kernel's one queue still serves threads in turn, and not users.
+
+**Test.** `test_one_users_dying_processes_hold_up_no_other_users_job`.
 
 **Wrong guesses.** A crowd that only sleeps delays nobody. It takes threads that keep asking.

@@ -12,7 +12,6 @@ from test_shared_host import ALICE, EVE, Login
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
 @pytest.mark.unsanitized
-@pytest.mark.known_bug("seat5", controls=("control",))
 @pytest.mark.parametrize("dying", [1000, 0], ids=["dying", "control"])
 def test_one_users_dying_processes_hold_up_no_other_users_job(host, dying):  # noqa: F811
     """P96. In the control her threads ask just as much, but none of her processes waits to end."""

@@ -28,6 +28,7 @@ namespace {
 
 constexpr fuse_ino_t kFileNode = 2;
 constexpr int kMillisecondsBetweenLooks = 2;
+constexpr size_t kFewWaiters = 256;
 constexpr double kForEver = INT32_MAX;  // in seconds
 
 struct stat status_of(fuse_ino_t node) {
@@ -62,12 +63,18 @@ class Exits {
     waiting_.push_back({request, ticket});
   }
 
-  // Returns whether any still wait.
+  // Returns whether any may still wait. It looks at them all, so it keeps to a fifth of the time,
+  // or one user's crowd would slow down every request.
   bool let_go() {
+    const Clock::time_point began = Clock::now();
+    if (began < rests_until_) return true;
     waiting_.remove_if([this](const Closing& closing) {
       return is_quiet(closing.ticket) && (fuse_reply_err(closing.request, 0), true);
     });
-    return processes_.advance() || !waiting_.empty();
+    const bool some_wait = processes_.advance() || !waiting_.empty();
+    if (waiting_.size() + processes_.waiters() > kFewWaiters)
+      rests_until_ = began + 5 * (Clock::now() - began);
+    return some_wait;
   }
 
  private:
@@ -85,6 +92,7 @@ class Exits {
   ExitTable& table_ = ExitTable::map(STDOUT_FILENO);
   std::map<uint64_t, uint64_t> tickets_;  // by owner
   std::list<Closing> waiting_;
+  Clock::time_point rests_until_;
   ProcessExits processes_{table_};
   uint64_t last_file_ = 0;
   std::map<uint64_t, uint64_t> request_files_;  // their tickets: see kForRequests

@@ -6,6 +6,7 @@
 
 #include <list>
 #include <map>
+#include <optional>
 
 #include "client/daemon/exit_table.h"
 #include "wire/local/exit_requests.h"
@@ -20,17 +21,22 @@ class ProcessExits {
   void close(fuse_req_t request, uint64_t owner);
   // Answers all that can be answered by now. Returns whether any close still waits.
   bool advance();
+  size_t waiters() const { return closings_.size() + listeners_.size(); }
 
  private:
   struct Hold {
     uint64_t ticket;
     ExitRequest process;
   };
+  using ProcessId = std::pair<uint64_t, pid_t>;  // its job's ticket, and its real pid
+  struct Closing;
+  using Untold = std::multimap<uint64_t, Closing*>;  // by ticket, and then oldest first
   struct Closing : Hold {
-    enum class State : uint8_t { untold, told, fenced, free };
+    enum class State : uint8_t { waiting, fenced, free };
 
     fuse_req_t request;
-    State state = State::untold;
+    State state = State::waiting;
+    std::optional<Untold::iterator> untold;
   };
   struct Listener {
     fuse_req_t request;
@@ -38,12 +44,16 @@ class ProcessExits {
     bool sleeps;
   };
 
-  bool try_to_answer(const Closing& closing);
+  void mark(ProcessId process, Closing::State state);
+  void tell_nobody_of(Closing& closing);
+  bool try_to_answer(Closing& closing);
   bool try_to_answer(const Listener& listener);
 
   ExitTable& table_;
   std::map<uint64_t, Hold> holds_;  // by owner
-  std::list<Closing> closings_;
+  // On a shared host one thread serves all users, so no request may search the whole of these.
+  std::multimap<ProcessId, Closing> closings_;
+  Untold untold_;
   std::list<Listener> listeners_;
 };
 
