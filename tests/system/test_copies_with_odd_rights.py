@@ -9,7 +9,6 @@ from test_shared_host import ALICE, Login
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
 
 
-@pytest.mark.known_bug("seat4", controls=("control",))
 @pytest.mark.parametrize("users", [130, 100], ids=["too_long", "control"])
 def test_a_default_list_that_is_left_out_opens_no_new_file(lab, root, users):  # noqa: F811
     """P122, P54. On the filer, no new file of that folder can be read by others."""
@@ -20,7 +19,6 @@ def test_a_default_list_that_is_left_out_opens_no_new_file(lab, root, users):  #
     assert lab.client("stranger", user="1003:1003").plain("cat team/new", status=None).output == ""
 
 
-@pytest.mark.known_bug("seat10", controls=("control",))
 @pytest.mark.parametrize("mode", ["040", "440"], ids=["only_its_group", "control"])
 def test_a_user_exports_a_file_that_its_owner_may_not_read(lab, root, mode):  # noqa: F811
     """P54. The copy is hers, so its mode closes it to her."""

@@ -31,6 +31,12 @@ TreeEntry CopyRights::attainable(const TreeEntry& source, const TreeEntry& copy)
                   mode_of_list(for_another_group(list_under(wanted.mode, "")));
   }
   if (!source.lists.empty()) fit_lists(attained, copy, loses_group(source));
+  // Its new owner has read the source as a member or a stranger, and must read the copy to check
+  // it.
+  if (loses_uid && source.inode.uid != user_.uid && (wanted.is_file() || wanted.is_folder())) {
+    wanted.mode |= wanted.is_folder() ? S_IRUSR | S_IXUSR : S_IRUSR;
+    if (!attained.lists.access.empty()) give_mode(attained.lists.access, wanted.mode);
+  }
   return attained;
 }
 
@@ -39,18 +45,25 @@ void CopyRights::fit_lists(TreeEntry& wanted, const TreeEntry& copy, bool has_an
     return list.size() <= kMaxListBytes && to_.keeps_lists(copy);
   };
   auto& [access, defaults] = wanted.lists;
-  if (!defaults.empty() && !fits(defaults)) {
-    wanted.left_out.emplace_back("default access lists (ACLs)");
-    defaults.clear();
+  if (!access.empty()) {
+    if (has_another_group) access = for_another_group(access);
+    const bool is_kept = is_extended(access) && fits(access);
+    if (is_extended(access) && !is_kept) wanted.left_out.emplace_back("access lists (ACLs)");
+    wanted.inode.mode =
+        (wanted.inode.mode & ~0777U) | (is_kept ? mode_of_list(access) : mode_in_place_of(access));
+    if (!is_kept) access.clear();
   }
-  if (has_another_group && !defaults.empty()) defaults = for_another_group(defaults);
-  if (access.empty()) return;
-  if (has_another_group) access = for_another_group(access);
-  const bool is_kept = is_extended(access) && fits(access);
-  if (is_extended(access) && !is_kept) wanted.left_out.emplace_back("access lists (ACLs)");
-  wanted.inode.mode =
-      (wanted.inode.mode & ~0777U) | (is_kept ? mode_of_list(access) : mode_in_place_of(access));
-  if (!is_kept) access.clear();
+  if (defaults.empty()) return;
+  if (has_another_group) defaults = for_another_group(defaults);
+  if (fits(defaults)) return;
+  // With no default list, the umask would decide who may read new files.
+  wanted.left_out.emplace_back("default access lists (ACLs)");
+  const uint32_t of_new_files = mode_in_place_of(defaults);
+  defaults = list_under(of_new_files, "");
+  if (fits(defaults)) return;
+  defaults.clear();
+  if (!(of_new_files & S_IRGRP)) wanted.inode.mode &= ~S_IRWXG;
+  if (!(of_new_files & S_IROTH)) wanted.inode.mode &= ~S_IRWXO;
 }
 
 bool lets_more_people_in(const TreeEntry& copy, const TreeEntry& attained) {
