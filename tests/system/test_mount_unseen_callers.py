@@ -41,7 +41,6 @@ def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileg
     assert clients[0].plain("cat log").output == ("near" if "Stale file handle" in errors else "nearfar!")
 
 
-@pytest.mark.known_bug("m15")
 def test_an_unseen_pwritev2_can_set_o_append_aside_beyond_the_end(unprivileged):
     assert unprivileged.client("client").plain(python(unprivileged, f"""
         {UNDUMPABLE}

@@ -189,23 +189,28 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
     if (!call && opened_to_append && is_on_own_node(request.mount, handle) &&
         handle.inode->size_floor.is_above(offset))
       return Error{EOPNOTSUPP};
-    const bool may_be_append = !call && !file->writepage && !opened_to_append &&
-                               handle.inode->possible_sizes.contains(offset);
+    const bool may_be_at_end = !call && handle.inode->possible_sizes.contains(offset);
+    // Beyond the end it can be, since such a write is refused rather than overwrite anything.
+    const bool leaves_gap = !call && opened_to_append && !may_be_at_end && !request.mount.host &&
+                            is_on_own_node(request.mount, handle) &&
+                            handle.inode->size_floor.is_beyond_all(handle.id, offset);
+    const bool may_be_append =
+        leaves_gap || (may_be_at_end && !file->writepage && !opened_to_append);
     const Guards guards = guards_of_write(request, handle, file->writepage);
     const bool is_under_lock = !guards.empty() || handle.inode->has_locks();
-    taken =
-        take_write(request, handle,
-                   {.offset = static_cast<uint64_t>(offset),
-                    .append = call && call->appends ? *call->appends : opened_to_append,
-                    .may_be_append = may_be_append,
-                    .paged = !handle.direct || file->writepage,
-                    .data = {bytes, size},
-                    .thread = file->writepage ? 0 : request.thread,
-                    .lineage = is_under_lock ? lineage_of_writer(handle) : Lineage{},
-                    .barrier = barrier,
-                    .handle = handle.id,
-                    .receipt = will_be_awaited || barriers.must_writes_wait() ? nullptr : &receipt},
-                   call, guards);
+    taken = take_write(
+        request, handle,
+        {.offset = static_cast<uint64_t>(offset),
+         .append = call && call->appends ? *call->appends : opened_to_append && !leaves_gap,
+         .may_be_append = may_be_append,
+         .paged = !handle.direct || file->writepage,
+         .data = {bytes, size},
+         .thread = file->writepage ? 0 : request.thread,
+         .lineage = is_under_lock ? lineage_of_writer(handle) : Lineage{},
+         .barrier = barrier,
+         .handle = handle.id,
+         .receipt = will_be_awaited || barriers.must_writes_wait() ? nullptr : &receipt},
+        call, guards);
     if (taken && guard) guard->note_taken();
   }
   // After EINTR the thread may be in its next call already. Only one that is killed gets that in
@@ -461,6 +466,7 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   }
   if (resizes) open->note_resize(new_size, writes);
   open->possible_sizes.note_write(least_size);
+  open->size_floor.note_possible(least_size);
   const uint64_t rises = open->kernel_size.rises();
   const Result<Inode> changed = open->attributes();
   AHEAD_TRY(changed);
