@@ -14,8 +14,12 @@ without those words fences all, and an earlier daemon ignores them.
 
 **Cost.** One more write of the note, when a reader locks after a writer.
 
-**What remains.** A stranger is still fenced if the lock was taken through a read-only descriptor, or by a job, or if its own dead descriptor writes. One case of the test keeps its mark for that.
+**Second fix.** That still fenced a stranger if the lock was taken through a read-only descriptor, or if its own descriptor wrote. We had looked for a way to name the holders, and there is none. But the innocent can be named:
+a process whose descriptors of the file all come from its own opens, through which nobody has a lock. The note lists those, at each lock and at each open of a locked file. Their reads are spared, and
+so are those of children whose descriptors `kcmp` finds to be the same. Each such process costs one look at its descriptors.
 
-**Test.** `test_a_reader_that_never_locked_can_open_the_file_again_after_a_restart` in `tests/system/test_readers_beside_a_lost_lock.py`, and the test after it.
+**What remains.** A stranger that has duplicated its descriptor, or hides it, or whose opener has ended, cannot be told from an heir of the lock. Changes stay fenced for all who have the dead file open.
+
+**Test.** `test_a_reader_that_never_locked_can_open_the_file_again_after_a_restart` in `tests/system/test_readers_beside_a_lost_lock.py`, and the tests after it.
 
 **Wrong guesses.** None.

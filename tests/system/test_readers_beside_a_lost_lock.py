@@ -5,7 +5,6 @@ import pytest
 from test_found_by_history import ASK, ask
 
 
-@pytest.mark.known_bug("retry4", controls=("writers_lock", "control"))
 @pytest.mark.parametrize("lock", [pytest.param("exec 9>>log; flock 9", id="writers_lock"),
                                   pytest.param("exec 9<log; flock 9", id="readers_lock"),
                                   pytest.param("exec 9>>log", id="control")])
@@ -35,3 +34,26 @@ def test_every_holder_is_fenced_however_it_has_the_file_open(lab, modes):
     for holder in holders:
         holder.tell("\n")
         assert holder.read_line() == "fenced\n"
+
+
+@pytest.mark.parametrize("then, answer", [(":", "text"), ("flock -s 3", "fenced")])
+def test_a_script_that_had_the_file_open_first_is_fenced_only_if_it_has_locked_it_too(lab, then, answer):
+    ann = lab.client("ann")
+    ann.plain("echo text >log")
+    script = ann.start_plain(f"exec 3<>log; cd /; echo; read; {then}; echo; read; cat {ann.mount}/log || echo fenced",
+                             stdin=subprocess.PIPE)
+    script.read_line()
+    ann.start_plain("exec 9<log; flock -s 9; echo; read", stdin=subprocess.PIPE).read_line()
+    script.tell(), script.read_line(), ann.plain("cat log")
+    ann.daemon("stop"), ann.daemon("start"), script.tell()
+    assert script.read_line() == answer + "\n"
+
+
+def test_the_heir_of_a_lock_is_fenced_though_it_has_opened_the_file_itself_too(lab):
+    ann = lab.client("ann")
+    ann.plain("echo text >log")
+    heir = f"exec 3<log; cd /; echo; read -u 8; exec 3<&-; cat {ann.mount}/log || echo fenced"
+    script = ann.start_plain(f"exec 9<log 8<&0; flock 9; ({heir}) &", stdin=subprocess.PIPE)
+    script.read_line(), script.process.wait()
+    ann.daemon("stop"), ann.daemon("start"), script.tell()
+    assert script.read_line() == "fenced\n"

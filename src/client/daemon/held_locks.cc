@@ -69,6 +69,20 @@ bool is_read_only(const std::string& descriptor) {
   return ::lstat(descriptor.c_str(), &link) == 0 && !(link.st_mode & S_IWUSR);
 }
 
+std::vector<ProcessDescriptor> descriptors_of(const LostFile& file,
+                                              const std::map<pid_t, OpenFiles>& processes,
+                                              bool only_writers) {
+  std::vector<ProcessDescriptor> found;
+  for (const auto& [process, open] : processes) {
+    for (auto [at, end] = open.equal_range({file.ino, file.device}); at != end; ++at) {
+      const std::string& path = at->second;
+      if (descriptor_of(file, {*at}) && !(only_writers && is_read_only(path)))
+        found.push_back({process, std::stoi(path.substr(path.rfind('/') + 1))});
+    }
+  }
+  return found;
+}
+
 bool leads_to(const std::string& descriptor, const LostFile& file) {
   const auto found = file_at(descriptor);
   return found && descriptor_of(file, {{*found, descriptor}});
@@ -195,6 +209,7 @@ void HeldLocks::begin(dev_t device, const std::function<uint64_t(Ino)>& former_n
     if (note && note->size() > boot_id_.size() && note->starts_with(boot_id_))
       lost.oldest_taker = std::strtoull(&(*note)[boot_id_.size()], nullptr, 10);
     lost.only_writers = note && note->find(kOnlyWriters) != std::string::npos;
+    if (note) lost.bystanders = bystanders_in(*note);
   }
 }
 
@@ -250,12 +265,13 @@ std::map<LostFile, HeldLocks::Lost> HeldLocks::lost_files() const {
 }
 
 // A note need not be synced, since no process outlasts the machine.
-Status HeldLocks::write_note(Ino file, pid_t taker, bool is_writers) {
-  Takers takers{origin_of(process_of(taker)).started, is_writers};
+Status HeldLocks::write_note(Ino file, pid_t taker, bool is_writers,
+                             std::vector<Bystander> bystanders) {
+  Takers takers{origin_of(process_of(taker)).started, is_writers, std::move(bystanders)};
   const std::lock_guard lock(mutex_);
   if (const auto noted = noted_.find(file); noted != noted_.end()) {
-    takers = {std::min(takers.oldest, noted->second.oldest),
-              is_writers && noted->second.only_writers};
+    takers.oldest = std::min(takers.oldest, noted->second.oldest);
+    takers.only_writers &= noted->second.only_writers;
     if (takers == noted->second) return {};
   }
   const auto create = [&] { return open_file(note_of({file, device_}), O_WRONLY | O_CREAT); };
@@ -265,13 +281,9 @@ Status HeldLocks::write_note(Ino file, pid_t taker, bool is_writers) {
     log_warning("cannot take a lock: ", note.error().message);
     return Error{ENOLCK};
   }
-  std::string mark(takers.only_writers ? kOnlyWriters : "");
-  mark.resize(kOnlyWriters.size(), ' ');  // which covers an earlier one
   // A full disk has no room for this, and must keep from their locks only those who need it.
-  const Status written = write_all(note->get(), concat(boot_id_, takers.oldest, mark, "\n"));
-  if (!written && !is_writers && noted_.contains(file) && noted_[file].only_writers &&
-      ::ftruncate(note->get(), 0) != 0)
-    return Error{ENOLCK};
+  const Status written = fill_note(note->get(), takers);
+  if (!written && ::ftruncate(note->get(), 0) != 0) return Error{ENOLCK};  // so that it spares none
   if (OpenFiles open; !written && !add_open_files(taker, open)) {
     log_warning("cannot take a lock: ", written.error().message);
     noted_.try_emplace(file);
@@ -279,6 +291,28 @@ Status HeldLocks::write_note(Ino file, pid_t taker, bool is_writers) {
   }
   noted_[file] = written ? takers : Takers{};
   return {};
+}
+
+// What a longer one leaves behind the list of bystanders is ignored.
+Status HeldLocks::fill_note(int note, const Takers& takers) const {
+  std::string mark(takers.only_writers ? kOnlyWriters : "");
+  mark.resize(kOnlyWriters.size(), ' ');  // which covers an earlier one
+  return write_all(note, concat(boot_id_, takers.oldest, mark, describe(takers.bystanders), "\n"));
+}
+
+// If this fails, a bystander is fenced needlessly.
+void HeldLocks::note_bystanders(Ino file, std::vector<Bystander> bystanders) {
+  const std::lock_guard lock(mutex_);
+  const auto noted = noted_.find(file);
+  if (noted == noted_.end() || noted->second.bystanders == bystanders) return;
+  noted->second.bystanders = std::move(bystanders);
+  if (const Result<Fd> note = open_file(note_of({file, device_}), O_WRONLY))
+    std::ignore = fill_note(note->get(), noted->second);
+}
+
+std::optional<size_t> HeldLocks::count_descriptors(pid_t process, Ino file) const {
+  OpenFiles open;
+  return add_open_files(process, open) ? std::optional(open.count({file, device_})) : std::nullopt;
 }
 
 void HeldLocks::add(Ino file, StreamId stream) {
@@ -352,15 +386,14 @@ bool HeldLocks::has_lost_lock_on(Ino file, pid_t thread) const {
   const auto is_of_file = [&](const auto& one) { return one.first.ino == file; };
   if (const std::lock_guard lock(lost_mutex_); std::ranges::none_of(lost_, is_of_file))
     return false;
-  OpenFiles open;
-  for (const pid_t process : process_and_ancestors(thread)) add_open_files(process, open);
-  OpenFiles written = open;
-  std::erase_if(written, [&](const auto& one) {
-    return one.first.first != file || is_read_only(one.second);
-  });
+  std::map<pid_t, OpenFiles> family;
+  for (const pid_t process : process_and_ancestors(thread))
+    add_open_files(process, family[process]);
   return std::ranges::any_of(lost_files(), [&](const auto& one) {
-    return is_of_file(one) && (descriptor_of(one.first, one.second.only_writers ? written : open) ||
-                               family_may_hide(thread, one.first, one.second));
+    const auto& [dead, lost] = one;
+    return is_of_file(one) &&
+           (!are_all_of(lost.bystanders, descriptors_of(dead, family, lost.only_writers)) ||
+            family_may_hide(thread, dead, lost));
   });
 }
 

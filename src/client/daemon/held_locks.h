@@ -22,6 +22,7 @@
 
 #include "base/clock.h"
 #include "base/result.h"
+#include "client/daemon/bystanders.h"
 #include "wire/protocol/batch.h"
 
 namespace ahead::client {
@@ -59,7 +60,11 @@ class HeldLocks {
   void add(Ino file, StreamId stream);
   // After add(), and before the lock's taker is told that it has it. `is_writers` if the lock is
   // known to be held through a descriptor that is open for writing.
-  Status write_note(Ino file, pid_t taker, bool is_writers);
+  Status write_note(Ino file, pid_t taker, bool is_writers, std::vector<Bystander> bystanders = {});
+  // In a note that is there already.
+  void note_bystanders(Ino file, std::vector<Bystander> bystanders);
+  // Nothing if the process hides them.
+  std::optional<size_t> count_descriptors(pid_t process, Ino file) const;
   // The file's last lock is being released. What is done from now on does not count on it.
   void stop_guarding(Ino file);
   void remove(Ino file);
@@ -121,12 +126,14 @@ class HeldLocks {
     uint64_t oldest_taker = UINT64_MAX;  // its start, in clock ticks
     pid_t suspect = 0;                   // a hidden process that may have it open
     bool only_writers = false;           // as in Takers
+    std::vector<Bystander> bystanders;
   };
   struct Takers {
     bool operator==(const Takers&) const = default;
 
     uint64_t oldest = UINT64_MAX;  // its start
     bool only_writers = false;     // so a read-only descriptor holds none of the locks
+    std::vector<Bystander> bystanders;
   };
 
   struct LongWrite {
@@ -136,6 +143,7 @@ class HeldLocks {
   };
 
   std::string note_of(LostFile file) const;
+  Status fill_note(int note, const Takers& takers) const;
   bool has_unjudged(StreamId guard, uint64_t last_batch) const;
   bool may_hide(pid_t process, LostFile file, const Lost& lost) const;
   std::map<LostFile, Lost> lost_files() const;

@@ -50,6 +50,15 @@ std::shared_ptr<OpenInode> Handles::open_inode(Ino ino) {
   return found == inodes_.end() ? nullptr : found->second.lock();
 }
 
+std::vector<std::shared_ptr<Handle>> Handles::handles_of(Ino ino) {
+  std::vector<std::shared_ptr<Handle>> found;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, handle] : handles_) {
+    if (handle->inode->ino() == ino) found.push_back(handle);
+  }
+  return found;
+}
+
 bool Handles::is_open_for_writing(Ino ino) {
   const std::lock_guard lock(mutex_);
   return written_.contains(ino);
@@ -64,13 +73,9 @@ bool Handles::may_have_stores(Ino ino) {
 }
 
 Status Handles::report_writers_loss(Ino ino) {
-  std::vector<std::shared_ptr<Handle>> writers;
-  std::unique_lock lock(mutex_);
-  for (const auto& [id, handle] : handles_) {
-    if (handle->writes && handle->inode->ino() == ino) writers.push_back(handle);
+  for (const auto& handle : handles_of(ino)) {
+    if (handle->writes) AHEAD_TRY(handle->report_loss());
   }
-  lock.unlock();
-  for (const auto& writer : writers) AHEAD_TRY(writer->report_loss());
   return {};
 }
 

@@ -73,6 +73,9 @@ struct Handle {
   std::atomic<uint64_t> jobs_batch_at_close = UINT64_MAX;  // HeldLocks::last_batch(), at the latest
   std::map<pid_t, JobsLocks> locks_to_take_over;           // by thread
   std::map<uint64_t, uint64_t> lock_owners;                // our name for each of the kernel's
+  // Of the opener, under Handles::turn_to_note(). The start is 0 if it has others' descriptors too.
+  pid_t process = 0;
+  std::optional<uint64_t> start_as_bystander;
 };
 
 class Handles {
@@ -89,6 +92,8 @@ class Handles {
   Result<std::shared_ptr<Handle>> find(uint64_t id);
   // Null unless the inode is open.
   std::shared_ptr<OpenInode> open_inode(Ino ino);
+  std::vector<std::shared_ptr<Handle>> handles_of(Ino ino);
+  std::unique_lock<std::mutex> turn_to_note() { return std::unique_lock(noting_); }  // lock_notes.h
   bool is_open_for_writing(Ino ino);
   // It is open for both reading and writing, so the kernel may have stores that it has not sent.
   bool may_have_stores(Ino ino);
@@ -141,7 +146,7 @@ class Handles {
   WriteBudget budget_;
   WriteSpool spool_;
   UntoldLosses untold_losses_;
-  std::mutex mutex_;
+  std::mutex noting_, mutex_;
   uint64_t last_id_, last_drop_ = 0;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;

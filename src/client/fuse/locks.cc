@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "client/fuse/lock_notes.h"
 #include "client/fuse/operations.h"
 #include "client/fuse/shared_host.h"
 #include "client/fuse/system_call.h"
@@ -169,9 +170,7 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   Status taken = inode.lock(turn, lock, handle.id, guards);
   if (taken) taken = saved;
   if (takes && is_mapped) inode.mapping_may_be_stale = !taken;
-  if (taken && takes)
-    taken = mount.share.client().held_locks().write_note(lock.ino, request.thread,
-                                                         handle.writes && !handle.keeps_locks);
+  if (taken && takes) taken = note_lock(request, handle, handle.writes && !handle.keeps_locks);
   if (taken && takes && mount.share.client().has_jobs())
     mount.share.client().held_locks().note_ancestors(lock.ino, request.thread);
   if (taken && takes) taken = show_other_users_stores(mount);
@@ -261,7 +260,7 @@ Status take_over(Request& request, Handle& handle, const JobsLocks& from, uint64
   AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));
   const Status taken = inode.lock(turn, lock, handle.id, {});
   if (!taken) return taken.error().code == ENOENT ? Status() : taken;
-  AHEAD_TRY(held.write_note(inode.ino(), request.thread, false));
+  AHEAD_TRY(note_lock(request, handle, false));
   held.note_ancestors(inode.ino(), request.thread);
   if (from.kind == JobsLocks::Kind::process) inode.note_process(heir, request.thread);
   return show_latest(request.mount, inode.ino());

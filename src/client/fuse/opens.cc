@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "client/fuse/lock_notes.h"
 #include "client/fuse/operations.h"
 #include "client/fuse/shared_host.h"
 #include "fs/snapshot.h"
@@ -127,6 +128,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
     if (handle->keeps_locks)
       handle->writing = with_jobs_patience(request, *handle, handle->writing);
   }
+  if (!request.is_self_access()) note_open_beside_locks(request.mount, *handle);
   handle->inode->note_size_given(inode.size);
   handle->inode->lookers.note_size_given(inode.size);
   if (file.flags & O_TRUNC) handle->inode->size_floor.note_given_at_open(handle->id, 0);
