@@ -20,8 +20,9 @@ int await_saving(Ino ino, dev_t mount) {
   const std::string folder = concat(job().settings.mount.text(), "/", kByInodeFolder);
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
     const bool may_be_unsaved = lease_table().unsaved.might_have(ino);
-    // The daemon answers for that folder by itself.
-    if (struct stat status; ::stat(folder.c_str(), &status) < 0 || status.st_dev != mount)
+    // The daemon answers for that folder by itself, and only a living one gives EIO on the way.
+    if (struct stat status;
+        ::stat(folder.c_str(), &status) < 0 ? errno != EIO : status.st_dev != mount)
       return ENOTCONN;
     if (!may_be_unsaved) return 0;
     const Result<Fd> file =
