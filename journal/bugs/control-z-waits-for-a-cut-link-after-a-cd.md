@@ -9,6 +9,9 @@ gives no prompt until the link is back. Ctrl-C and a normal end work.
 **Cause.** `enter_in_background` has a thread of `ahead shell` follow the command with a `chdir` on the mount. That thread was seen in
 `request_wait_answer`, where it cannot stop, so the user's shell never hears of the stop.
 
-**Fix.** None yet. Let another process show the folder, or have the `chdir` give up before `Copier::suspend` stops.
+**Fix.** A process that shares the working folder (`CLONE_FS`) makes the `chdir`. The user's shell does not wait for that one to stop. It is made
+before `ahead shell` opens its exit file, so it never has a copy of that to close.
 
-**Test.** `test_control_z_gives_the_prompt_back_if_the_link_is_cut_just_after_a_cd`, an expected failure.
+**Cost.** One idle process for each `ahead shell`, in place of a thread.
+
+**Test.** `test_control_z_gives_the_prompt_back_if_the_link_is_cut_just_after_a_cd`.

@@ -10,7 +10,16 @@ the command runs on. A command that reads the terminal hangs. So it is with `--w
 the background. `OwnTerminal::has_reached_command` then takes any key's signal as delivered, and nothing passes on `SIGTSTP` or gives the new group
 the terminal.
 
-**Fix.** None yet. If `ahead run` leads its group, or has made the terminal, let the command's `setpgid(0, 0)` change nothing, or have its new group
-take the terminal. At the least, pass a key's signal on whenever the command is no member of the group that got it.
+**Fix.** `supervisor/start/command_group.h` makes the two groups act as one. Whoever leads the first repeats its signals to the second. A scout
+joins the second, and lends it the terminal when a member is stopped for want of that. From then on the scout repeats the keys' signals to the
+first group, which takes the terminal back if one of its own members reads. In a script, where `ahead run` leads no group, nothing is repeated:
+`timeout` misses the keys there without `ahead` too.
 
-**Test.** `test_keys_reach_a_command_that_makes_itself_a_groups_leader`, an expected failure.
+**Tried and rejected.** On paper: a `setpgid` that changes nothing needs the runtime, which `--wait` lacks, and Ctrl-Z at the prompt of a shell in
+the job would suspend the job. Lending the terminal at once takes it from the `less` of every such pipeline.
+
+**Cost.** One more process for a job that leads a group on a terminal. It wakes ten times a second. The first read waits up to a tenth of a second,
+and the group gets a `SIGCONT`. Until then `tcgetpgrp` names the first group. A member that somebody stops before the scout has joined is
+taken to have asked for the terminal, and is continued.
+
+**Test.** `test_keys_reach_a_command_that_makes_itself_a_groups_leader`, and the three after it.

@@ -10,7 +10,10 @@ whole in its one run.
 **Cause.** By the code: `read_typed_ahead` (`terminal/screen.cc`) reads lines that the screen has edited, and `type_unseen` types them into a terminal
 that edits them again. It reads 4,095 bytes at most.
 
-**Fix.** None yet. Quote special keys when typing them again, end a line that has no newline with Ctrl-D, and read until the screen is empty before
-making it raw.
+**Fix.** Special keys are quoted when they are typed again, and a line that has no newline is ended with Ctrl-D. All whole lines are read before the
+screen is made raw, and what the new terminal cannot take at once is left to the copier.
 
-**Test.** `test_keys_that_were_typed_ahead_are_edited_only_once`, an expected failure.
+**Cost.** What was pasted beyond the first 4 KiB is echoed twice. The kernel does not tell which keys of the last, unfinished line came before raw
+mode. So a zero byte in that line, or a quoted Ctrl-D at its end, is taken for Ctrl-D.
+
+**Test.** `test_keys_that_were_typed_ahead_are_edited_only_once`, `test_a_paste_that_is_longer_than_the_terminals_buffer_arrives_whole_with_its_end`.

@@ -9,6 +9,8 @@ Found by: a tester of terminals and signals
 **Cause.** The two merge in the witness if `ahead run` has taken the first before the second comes. The witness then has no copy of the second, so
 that is passed on. Pausing the witness shows it every time.
 
-**Fix.** None yet. Once the witness has confirmed a signal that can merge, count a pending one of the same number and sender as the group's too.
+**Fix.** If another of that number is pending when the witness confirms one, and turns out to have the same sender, it counts as the group's too.
 
-**Test.** `test_two_signals_to_the_group_do_not_arrive_as_three`, an expected failure.
+**Cost.** One that the same sender aims at `ahead run` alone at that moment merges with the group's, as the kernel may merge any two.
+
+**Test.** `test_two_signals_to_the_group_do_not_arrive_as_three`.

@@ -4,9 +4,11 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include "base/durable.h"
 #include "base/fd.h"
+#include "run/supervisor/start/command_group.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -27,10 +29,16 @@ std::vector<pid_t> running_pids() {
   return pids;
 }
 
-pid_t stopped_command() {
+struct Stop {
+  pid_t command = 0;  // unless it runs
+  int signal = 0;
+};
+
+Stop look_at_command() {
   const JobLock lock;
+  publish_command();
   const Process* const first = job().first_process;
-  return first && first->is_stopped ? first->real_pid : 0;
+  return first && first->is_stopped ? Stop{first->real_pid, WSTOPSIG(first->job_status)} : Stop{};
 }
 
 // A stopped `ahead run` reads nothing, and its socket must keep room for the status.
@@ -45,14 +53,25 @@ bool tell(int front, CommandNews news) {
 
 }  // namespace
 
+void publish_command() {
+  const Process* const first = job().first_process;
+  const bool leads = first && first->group == first->pid;
+  command_group().set_command(first ? first->real_pid : 0,
+                              leads ? job().processes.groups.real(first->group) : 0);
+}
+
 CommandReporter::CommandReporter(const std::vector<InheritedStream>& streams) {
   for (const InheritedStream& stream : streams) streams_.push_back({stream});
+  const JobLock lock;
+  publish_command();
 }
 
 void CommandReporter::report_to(int front) {
-  if (const pid_t command = stopped_command();
-      stop_.is_confirmed(command != 0) && has_read_all(front))
-    tell(front, {CommandNews::Kind::has_stopped, command});
+  const auto [command, signal] = look_at_command();
+  const bool stays = stop_.is_confirmed(command && !command_group().will_continue_after(signal));
+  if (command && has_read_all(front))
+    tell(front,
+         {stays ? CommandNews::Kind::has_stopped : CommandNews::Kind::seems_stopped, command});
   for (Stream& stream : streams_) {
     if (stream.fd >= 0 && stream.closing.is_confirmed(!is_open_in_job(stream)) &&
         tell(front, {CommandNews::Kind::has_closed, stream.fd}))

@@ -11,9 +11,16 @@ namespace ahead::run {
 
 // From the supervisor to `ahead run`, which tells messages by their size.
 struct alignas(16) CommandNews {
-  enum class Kind : int { has_stopped, has_closed } kind;
+  enum class Kind : int {
+    seems_stopped,
+    has_stopped,
+    has_closed
+  } kind;       // the first is unconfirmed
   int subject;  // the command's real pid, or a descriptor of `ahead run`
 };
+
+// Tells the CommandGroup which real process the command is now.
+void publish_command() REQUIRES_JOB_LOCK;
 
 class CommandReporter {
  public:

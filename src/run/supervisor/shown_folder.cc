@@ -1,15 +1,19 @@
 #include "run/supervisor/shown_folder.h"
 
+#include <sched.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
-#include "run/supervisor/output/worker.h"
+#include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/terminal/own_terminal.h"
 #include "run/supervisor/threads.h"
 
 namespace ahead::run {
 namespace {
+
+int to_follower = -1;
 
 bool find_folder(ShownFolder& folder) {
   const pid_t leader = ::tcgetpgrp(own_terminal().modes_fd());
@@ -34,6 +38,19 @@ bool find_folder(ShownFolder& folder) {
   return ::readlink(("/proc/" + std::to_string(pid) + "/cwd").c_str(), folder.path, most) > 0;
 }
 
+[[noreturn]] void follow_folders(pid_t front, int line) {
+  end_with_parent(front);
+  ::prctl(PR_SET_NAME, "ahead-terminal");
+  ::setpgid(0, 0);
+  ::dup2(line, STDIN_FILENO);
+  ::close_range(STDIN_FILENO + 1, ~0U, 0);
+  for (ShownFolder folder; ::recv(STDIN_FILENO, &folder, sizeof folder, 0) > 0;) {
+    while (::recv(STDIN_FILENO, &folder, sizeof folder, MSG_DONTWAIT) > 0) continue;
+    std::ignore = ::chdir(folder.path);
+  }
+  ::_exit(0);
+}
+
 }  // namespace
 
 void tell_folder_to(int front) {
@@ -45,10 +62,17 @@ void tell_folder_to(int front) {
     told = now;
 }
 
+void start_folder_follower() {
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0) return;
+  const Fd theirs(ends[1]);
+  const pid_t front = ::getpid();
+  if (sys(SYS_clone, CLONE_FS | SIGCHLD, 0) == 0) follow_folders(front, theirs.get());
+  to_follower = ends[0];
+}
+
 void enter_in_background(const ShownFolder& folder) {
-  static Worker& worker = *new Worker(Worker::Start::later);
-  if (worker.try_to_start())
-    worker.post([path = std::string(folder.path)] { std::ignore = ::chdir(path.c_str()); });
+  ::send(to_follower, &folder, sizeof folder, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 }  // namespace ahead::run

@@ -13,7 +13,9 @@ struct ShownFolder {
 
 // In the supervisor. It sends nothing if the folder is as it was. Takes the job's lock.
 void tell_folder_to(int front);
-// In `ahead shell`. It returns at once, since entering the share may have to wait for the servers.
+// In `ahead shell`. Entering the share may have to wait for the servers, and a thread that does so
+// cannot be stopped by Ctrl-Z. So this starts a process that shares our working folder.
+void start_folder_follower();
 void enter_in_background(const ShownFolder& folder);
 
 }  // namespace ahead::run

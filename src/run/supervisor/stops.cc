@@ -5,16 +5,52 @@
 #include "base/fd.h"
 
 namespace ahead::run {
+namespace {
+
+// setpgid() needs the lock that the kernel holds while it signals a group.
+void await_signals_to_group() { ::setpgid(0, ::getpgrp()); }
+
+}  // namespace
 
 bool is_stopped(pid_t pid) {
   const auto status = read_file("/proc/" + std::to_string(pid) + "/stat");
   return status && status->substr(status->rfind(')') + 1).starts_with(" T");
 }
 
-// setpgid() needs the lock that the kernel holds while it signals a group.
 bool is_still_stopped(pid_t pid) {
-  ::setpgid(0, ::getpgrp());
+  await_signals_to_group();
   return is_stopped(pid);
+}
+
+sigset_t set_of(std::initializer_list<int> signals) {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int signal : signals) sigaddset(&set, signal);
+  return set;
+}
+
+bool is_pending(int signal) {
+  await_signals_to_group();
+  sigset_t pending;
+  ::sigpending(&pending);
+  return ::sigismember(&pending, signal) == 1;
+}
+
+std::optional<signalfd_siginfo> take_pending(const sigset_t& set) {
+  siginfo_t info;
+  const timespec at_once{};
+  if (::sigtimedwait(&set, &info, &at_once) < 0) return std::nullopt;
+  return signalfd_siginfo{.ssi_signo = static_cast<uint32_t>(info.si_signo),
+                          .ssi_code = info.si_code,
+                          .ssi_pid = static_cast<uint32_t>(info.si_pid),
+                          .ssi_status = info.si_status,
+                          .ssi_int = info.si_int};
+}
+
+void let_pending_act(int signal) {
+  const sigset_t set = set_of({signal});
+  ::pthread_sigmask(SIG_UNBLOCK, &set, nullptr);
+  ::pthread_sigmask(SIG_BLOCK, &set, nullptr);
 }
 
 }  // namespace ahead::run

@@ -1,6 +1,11 @@
 #pragma once
 
+#include <sys/signalfd.h>
 #include <sys/types.h>
+
+#include <csignal>
+#include <initializer_list>
+#include <optional>
 
 namespace ahead::run {
 
@@ -8,5 +13,18 @@ namespace ahead::run {
 bool is_stopped(pid_t pid);
 // The same, after any SIGCONT that has reached us has reached the rest of our process group.
 bool is_still_stopped(pid_t pid);
+
+inline bool asks_for_terminal(int signal) { return signal == SIGTTIN || signal == SIGTTOU; }
+// What a terminal sends for a key, or for a new size.
+inline bool is_for_foreground(int signal) {
+  return signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP || signal == SIGWINCH;
+}
+
+sigset_t set_of(std::initializer_list<int> signals);
+// These are for signals that the caller blocks. One counts as pending as soon as the kernel has
+// begun to send it to the caller's group.
+bool is_pending(int signal);
+std::optional<signalfd_siginfo> take_pending(const sigset_t& set);
+void let_pending_act(int signal);
 
 }  // namespace ahead::run

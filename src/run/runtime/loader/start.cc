@@ -48,8 +48,9 @@ bool attach_to_cache(Program& mine) {
     const uint64_t set = bit_of(static_cast<int>(theirs.ssi_signo));
     siginfo_t ours{};
     const timespec at_once{};
-    const bool has_copy = sys(SYS_rt_sigtimedwait, &set, &ours, &at_once, sizeof set) > 0 &&
-                          ours.si_pid == static_cast<pid_t>(theirs.ssi_pid);
+    const bool has_copy =
+        sys(SYS_rt_sigtimedwait, &set, &ours, &at_once, sizeof set) > 0 &&
+        (theirs.ssi_pid == kAnySender || ours.si_pid == static_cast<pid_t>(theirs.ssi_pid));
     sys(SYS_write, 0, &has_copy, sizeof has_copy);
   }
   sys(SYS_exit_group, 0);

@@ -13,10 +13,11 @@
 #include "run/supervisor/command_news.h"
 #include "run/supervisor/inner_accounts.h"
 #include "run/supervisor/shown_folder.h"
-#include "run/supervisor/start/group_witness.h"
+#include "run/supervisor/start/command_group.h"
 #include "run/supervisor/start/kernel_needs.h"
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/start/signals.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/supervisor.h"
 #include "run/supervisor/terminal/own_terminal.h"
@@ -31,42 +32,6 @@ void clean_up(const TempPlace& temp) {
   std::ignore = recover_temp_folder(temp, [](StreamId, VolumeId) -> Result<uint64_t> {
     return Error{EAGAIN, "in doubt"};
   });
-}
-
-// Signals that are meant for the command: all that would otherwise end us, since a scheduler may
-// warn with any of them.
-class Signals {
- public:
-  Signals() {
-    sigset_t set;
-    sigfillset(&set);
-    for (const int signal : {SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT, SIGWINCH}) sigdelset(&set, signal);
-    ::sigprocmask(SIG_BLOCK, &set, &original_);
-    fd_ = Fd(::signalfd(-1, &set, SFD_CLOEXEC));
-  }
-
-  const sigset_t& original_mask() const { return original_; }
-  int fd() const { return fd_.get(); }
-  signalfd_siginfo next() const {
-    signalfd_siginfo info{};
-    std::ignore = read_exactly(fd(), {reinterpret_cast<char*>(&info), sizeof info});
-    return info;
-  }
-
- private:
-  sigset_t original_;
-  Fd fd_;
-};
-
-// SIGPIPE and SIGXFSZ name the writer as their sender.
-bool is_our_own(const signalfd_siginfo& info) {
-  return info.ssi_signo == SIGCHLD ||
-         (info.ssi_code == SI_USER && static_cast<pid_t>(info.ssi_pid) == ::getpid());
-}
-
-// The terminal sends its signals to the whole group, the command included.
-bool needs_passing_on(const signalfd_siginfo& info) {
-  return !is_our_own(info) && !own_terminal().has_reached_command(info);
 }
 
 // As under nohup. We hear it all the same, since it is blocked, and the command may catch it.
@@ -85,18 +50,21 @@ Result<LinkReport> ask_link(DaemonSocket& daemon) {
 }
 
 // Meanwhile it passes signals on, and says why if the servers do not answer.
-int await_child(pid_t child, DaemonSocket& daemon, const Signals& signals) {
+int await_child(pid_t child, DaemonSocket& daemon, Signals& signals) {
   pollfd sources[] = {{signals.fd(), POLLIN}, {daemon.fd(), POLLIN}};
   GroupWitness witness;
   int status = 0;
   while (::waitpid(child, &status, WNOHANG) == 0) {
     if (::poll(sources, std::size(sources), -1) < 0) continue;
-    if (sources[0].revents) {
-      const signalfd_siginfo info = signals.next();
-      if (info.ssi_signo == SIGCHLD)
-        own_terminal().stop_like(info.ssi_code == SI_QUEUE ? info.ssi_int : child);
-      if (!is_member(child, witness.group_of(info)) && needs_passing_on(info))
-        ::kill(child, static_cast<int>(info.ssi_signo));
+    if (const auto heard = sources[0].revents ? signals.hear(witness) : std::nullopt) {
+      const signalfd_siginfo& info = heard->info;
+      if (info.ssi_signo == SIGCHLD && info.ssi_code == SI_QUEUE) {
+        own_terminal().stop_like(info.ssi_int);
+      } else if (info.ssi_signo == SIGCHLD && !signals.stop_if_asked(child) &&
+                 command_group().stays_stopped(child)) {
+        own_terminal().stop_like(child);
+      }
+      if (heard->is_for_command && !is_member(child, heard->group)) ::kill(child, heard->number());
     }
     if (!sources[1].revents) continue;
     const auto message = daemon.receive();
@@ -104,10 +72,11 @@ int await_child(pid_t child, DaemonSocket& daemon, const Signals& signals) {
     const auto* link = message ? std::get_if<LinkReport>(&*message) : nullptr;
     if (link && !link->trouble.empty()) tell_user("waiting: " + link->trouble);
   }
+  signals.release_job_control();
   return status;
 }
 
-Result<int> run_waiting(const JobOptions& options, JobClient& client, const Signals& signals) {
+Result<int> run_waiting(const JobOptions& options, JobClient& client, Signals& signals) {
   Account account{.start = read_clock(), .processes = 1};
   // The first process of a new pid namespace cannot see its parent, but can see this pipe end.
   int ends[2];
@@ -182,7 +151,7 @@ Result<int> run_in_same_job(const JobOptions& options) {
 }
 
 // Empty if the supervisor ended without a status.
-std::optional<int> await_status(const Fd& supervisor, const Signals& signals, GroupWitness& witness,
+std::optional<int> await_status(const Fd& supervisor, Signals& signals, GroupWitness& witness,
                                 const Pulse& pulse, Fd& exit_hold) {
   constexpr int kLookAgainMilliseconds = 100;
   for (Insistence insistence;;) {
@@ -212,8 +181,10 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Gr
       }
       if (got == sizeof said.command) {
         const auto [kind, subject] = said.command;
-        kind == CommandNews::Kind::has_stopped ? own_terminal().stop_like(subject)
-                                               : let_go_of_stream(subject);
+        if (kind == CommandNews::Kind::seems_stopped) signals.stop_if_asked(subject);
+        if (kind == CommandNews::Kind::has_stopped && !signals.stop_if_asked(subject))
+          own_terminal().stop_like(subject);
+        if (kind == CommandNews::Kind::has_closed) let_go_of_stream(subject);
         continue;
       }
       if (got != sizeof said.news) return std::nullopt;
@@ -223,12 +194,10 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Gr
       const FrontSignal answer{};
       ::send(supervisor.get(), &answer, sizeof answer, MSG_NOSIGNAL);
     }
-    if (!sources[1].revents) continue;
-    const signalfd_siginfo info = signals.next();
-    const int signal = static_cast<int>(info.ssi_signo);
-    if (is_our_own(info)) continue;
-    const FrontSignal news{signal, needs_passing_on(info), is_ignored(signal),
-                           witness.group_of(info)};
+    const auto heard = sources[1].revents ? signals.hear(witness) : std::nullopt;
+    if (!heard || is_our_own(heard->info)) continue;
+    const int signal = heard->number();
+    const FrontSignal news{signal, heard->is_for_command, is_ignored(signal), heard->group};
     ::send(supervisor.get(), &news, sizeof news, MSG_NOSIGNAL);
     if (!news.is_ignored) insistence.hear(signal, read_clock());
   }
@@ -241,7 +210,7 @@ void fill_standard_descriptors() {
     null.release();
 }
 
-Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signals, Time start) {
+Result<int> run_ahead(JobOptions options, JobClient client, Signals& signals, Time start) {
   auto declared = find_declared_folders(options, client);
   AHEAD_TRY(declared);
   options.private_folders = std::move(*declared);
@@ -267,6 +236,7 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
   }
   theirs = Fd();
   GroupWitness witness;
+  if (options.is_shell) start_folder_follower();
   Result<Fd> hold = client.hold_exit(kUnlessDetached);
   if (!hold && temp) clean_up(*temp);
   AHEAD_TRY(hold);
@@ -274,6 +244,7 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
   ::send(ours.get(), "", 1, MSG_NOSIGNAL);
 
   const std::optional<int> status = await_status(ours, signals, witness, pulse, *hold);
+  signals.release_job_control();
   if (!status || WIFSIGNALED(*status)) restore_terminal(supervisor);
   if (status) return *status;
   int ending = 0;
@@ -311,11 +282,13 @@ Result<int> run_job(const JobOptions& options) {
     if (!file.empty()) AHEAD_TRY(open_file(file, O_WRONLY | O_CREAT, 0666));
   }
   ::signal(SIGCHLD, SIG_DFL);
-  const Signals signals;
+  Signals signals;
   std::string obstacle = options.wait ? "" : what_the_kernel_lacks();
   if (!options.wait && obstacle.empty()) obstacle = client->why_paths_need_kernel();
   if (!obstacle.empty()) tell_user(obstacle + ", so this job does not run ahead");
+  AHEAD_TRY(CommandGroup::make());
   AHEAD_TRY(own_terminal().open(options));
+  if (!own_terminal().exists()) signals.take_job_control();
   const Result<int> status = options.wait || !obstacle.empty()
                                  ? run_waiting(options, *client, signals)
                                  : run_ahead(options, std::move(*client), signals, start);

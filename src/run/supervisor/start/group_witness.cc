@@ -6,7 +6,9 @@
 #include <unistd.h>
 
 #include "base/program.h"
+#include "run/state/signals.h"
 #include "run/state/witness.h"
+#include "run/supervisor/stops.h"
 
 namespace ahead::run {
 namespace {
@@ -23,16 +25,19 @@ namespace {
 
 }  // namespace
 
+void start_grandchild(const std::function<void()>& life) {
+  const pid_t child = ::fork();
+  if (child == 0 && ::getppid() != 0 && ::fork() == 0) life();
+  if (child == 0) ::_exit(0);
+  if (child > 0) ::waitpid(child, nullptr, 0);
+}
+
 GroupWitness::GroupWitness() {
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0) return;
   Fd ours(ends[0]), theirs(ends[1]);
-  // It is a grandchild, so the command or the supervisor stays our only child. In a new pid
-  // namespace the command would adopt it, so there is none.
-  const pid_t child = ::fork();
-  if (child == 0 && ::getppid() != 0 && ::fork() == 0) become_witness(theirs.get());
-  if (child == 0) ::_exit(0);
-  if (child > 0 && ::waitpid(child, nullptr, 0) == child) line_ = std::move(ours);
+  start_grandchild([&] { become_witness(theirs.get()); });
+  line_ = std::move(ours);
 }
 
 pid_t GroupWitness::group_of(const signalfd_siginfo& info) {
@@ -44,6 +49,11 @@ pid_t GroupWitness::group_of(const signalfd_siginfo& info) {
       ::poll(&answer, 1, kPatienceMilliseconds) <= 0 ||
       ::read(line_.get(), &has_copy, sizeof has_copy) <= 0)
     line_ = Fd();
+  if (const auto merged = merged_.extract(info.ssi_signo))
+    has_copy |= merged.mapped() == info.ssi_pid;
+  const auto signal = static_cast<int>(info.ssi_signo);
+  if (has_copy && signal < kFirstRealTimeSignal && info.ssi_pid != kAnySender && is_pending(signal))
+    merged_[info.ssi_signo] = info.ssi_pid;
   return has_copy ? ::getpgrp() : 0;
 }
 

@@ -5,6 +5,9 @@
 #include <sys/signalfd.h>
 #include <unistd.h>
 
+#include <functional>
+#include <map>
+
 #include "base/fd.h"
 
 namespace ahead::run {
@@ -19,7 +22,13 @@ class GroupWitness {
 
  private:
   Fd line_;  // it ends when this is closed
+  // The senders of signals that are pending here, and whose copies may have merged with the last.
+  std::map<uint32_t, uint32_t> merged_;
 };
+
+// So the command or the supervisor stays our only child. In a new pid namespace the command would
+// adopt it, so there is none. `life` does not return.
+void start_grandchild(const std::function<void()>& life);
 
 inline bool is_member(pid_t process, pid_t group) {
   return process != 0 && group != 0 && ::getpgid(process) == group;

@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "base/limits.h"
+#include "run/supervisor/start/command_group.h"
 #include "run/supervisor/stops.h"
 
 namespace ahead::run {
@@ -22,13 +23,6 @@ constexpr size_t kWindowBytes = 4 * kMiB;
 constexpr size_t kKernelBytes = 68 * kKiB;
 // For the rest of a mark, for the foreground, and for a pager to tidy the screen after Ctrl-Z.
 constexpr Time kMoment = 100 * kMillisecond;
-
-sigset_t set_of(std::initializer_list<int> signals) {
-  sigset_t set;
-  sigemptyset(&set);
-  for (const int signal : signals) sigaddset(&set, signal);
-  return set;
-}
 
 bool is_told_to_end() {
   sigset_t pending;
@@ -43,7 +37,8 @@ bool is_told_to_end() {
 Copier::Copier(Screen screen, Ends ends, uint64_t mark_secret)
     : screen_(screen), ends_(std::move(ends)), queue_(mark_secret) {}
 
-Status Copier::start(pid_t group) {
+Status Copier::start(pid_t group, std::string keys) {
+  keys_ = std::move(keys);
   group_ = group;
   const sigset_t ours = set_of({SIGWINCH, SIGTSTP, SIGCONT});
   ::pthread_sigmask(SIG_BLOCK, &ours, nullptr);
@@ -199,10 +194,14 @@ bool Copier::read_notices() {
 void Copier::hear_signal() {
   signalfd_siginfo info;
   if (::read(signals_.get(), &info, sizeof info) != sizeof info) return;
+  const auto sender = static_cast<pid_t>(info.ssi_pid);
+  const bool continues_group = info.ssi_signo == SIGCONT && suspend_at_;
+  if (info.ssi_code != SI_KERNEL && sender != group_ && !continues_group)
+    command_group().signal_command(static_cast<int>(info.ssi_signo));
   if (info.ssi_signo == SIGWINCH) Screen::copy_size_to(ends_.master.get());
   if (info.ssi_signo == SIGTSTP) {
     suspend_at_ = read_clock() + kMoment;
-    stops_group_ = static_cast<pid_t>(info.ssi_pid) == group_;
+    stops_group_ = sender == group_;
   }
   if (info.ssi_signo != SIGCONT) return;
   take_screen_if_ours();
@@ -240,10 +239,9 @@ void Copier::continue_command() {
 void Copier::suspend() {
   suspend_at_ = 0;
   screen_.restore();
-  const sigset_t stop = set_of({SIGTSTP});
   ::kill(stops_group_ ? 0 : ::getpid(), SIGTSTP);
-  ::pthread_sigmask(SIG_UNBLOCK, &stop, nullptr);
-  ::pthread_sigmask(SIG_BLOCK, &stop, nullptr);
+  let_pending_act(SIGTSTP);
+  take_pending(set_of({SIGCONT}));
   take_screen_if_ours();
   continue_command();
 }

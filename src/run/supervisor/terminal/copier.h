@@ -26,8 +26,9 @@ class Copier {
 
   Copier(Screen screen, Ends ends, uint64_t mark_secret);
 
-  // `group` is the one that the command starts in. It is continued whenever we are.
-  Status start(pid_t group);
+  // `group` is the one that the command starts in. It is continued whenever we are. `keys`
+  // are typed first.
+  Status start(pid_t group, std::string keys);
   // See OwnTerminal::stop_like().
   void stop_like(pid_t command);
   // Shows the rest. If the user has asked for the end, or does so

@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include "run/supervisor/start/command_group.h"
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
@@ -49,13 +50,14 @@ void stand_for_child(const std::function<void(const siginfo_t&)>& hear) {
   for (siginfo_t info{}; info.si_signo != SIGCHLD || ::waitpid(child, &status, WNOHANG) == 0;) {
     // After a hang-up the parent's SIGHUP may have merged with the kernel's.
     const bool is_for_child =
-        info.si_signo == SIGHUP || (info.si_code == SI_USER && info.si_pid == parent);
+        info.si_signo == SIGHUP ||
+        (info.si_signo != SIGCONT && info.si_code == SI_USER && info.si_pid == parent);
     if (is_for_child && ::getppid() == parent) {
       ::kill(child, info.si_signo);
     } else {
       hear(info);
     }
-    if (::sigwaitinfo(&all, &info) < 0 || info.si_signo == SIGCONT) info = {};
+    if (::sigwaitinfo(&all, &info) < 0) info = {};
   }
   ::_exit(end_like(status));
 }
@@ -111,19 +113,24 @@ void OwnTerminal::type_unseen(const std::string& keys) const {
 }
 
 Result<pid_t> OwnTerminal::fork(Child child) {
+  const TypedAhead typed = screen_ ? screen_->take_over() : TypedAhead{};
   if (screen_) {
-    type_unseen(screen_->take_over());
+    type_unseen(typed.first);
     save_own_terminal(slave_.get(), notices_.get());
   }
   const pid_t front = ::getpid(), front_group = ::getpgrp(), pid = ::fork();
   if (pid < 0) return system_error("fork");
+  if (!screen_ && pid != 0) {
+    if (child == Child::command) command_group().set_command(pid);
+    command_group().start_scout();
+  }
   if (!screen_) return pid;
   if (pid == 0) return start_session(front, front_group, child), 0;
 
   leader_ = pid;
   to_copier_ = Fd();
   auto* const copier = new Copier(*screen_, std::move(copiers_), mark_secret_);
-  AHEAD_TRY(copier->start(leader_));
+  AHEAD_TRY(copier->start(leader_, typed.rest));
   copier_ = copier;
   if (is_error_on_screen_) standard_error_ = Fd(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0));
   send_notices_to_copier();
@@ -144,15 +151,20 @@ void OwnTerminal::start_session(pid_t front, pid_t front_group, Child child) {
     ::_exit(125);
   }
   guard_screen(*screen_, guards_end_.get());
+  command_group().start_scout();
   for (int fd = STDIN_FILENO; fd <= (is_error_on_screen_ ? STDERR_FILENO : STDOUT_FILENO); fd++)
     ::dup2(slave_.get(), fd);
   const pid_t leader = ::getpid();
   stand_for_child([&](const siginfo_t& info) {
     if (::getppid() != front || (info.si_code == SI_QUEUE && info.si_pid == front)) ::_exit(125);
     const int signal = info.si_signo;
+    const bool is_from_terminal =
+        info.si_code == SI_KERNEL || command_group().is_scout(info.si_pid);
+    if (signal == SIGCONT || (is_from_terminal && is_for_foreground(signal)))
+      command_group().repeat(signal, info.si_pid);
     // An editor that has read Ctrl-Z stops its group by itself.
     if (signal == SIGTSTP) ::kill(front, signal);
-    if (info.si_code == SI_KERNEL && (signal == SIGINT || signal == SIGQUIT))
+    if (is_from_terminal && (signal == SIGINT || signal == SIGQUIT))
       ::kill(front_group > 1 ? -front_group : front, signal);
   });
   if (child == Child::supervisor) return;
@@ -160,8 +172,10 @@ void OwnTerminal::start_session(pid_t front, pid_t front_group, Child child) {
   end_with_parent(leader);
   stand_for_child([front](const siginfo_t& info) {
     ::setpgid(0, 0);
-    if (info.si_signo == SIGCHLD) ::sigqueue(front, SIGCHLD, {.sival_int = info.si_pid});
+    if (info.si_signo == SIGCHLD && command_group().stays_stopped(info.si_pid))
+      ::sigqueue(front, SIGCHLD, {.sival_int = info.si_pid});
   });
+  command_group().set_command(::getpid());
 }
 
 std::vector<int> OwnTerminal::descriptors() const {
@@ -191,8 +205,9 @@ void OwnTerminal::send_notices_to_copier() const {
 bool OwnTerminal::has_reached_command(const signalfd_siginfo& info) const {
   if (screen_) return static_cast<pid_t>(info.ssi_pid) == leader_;
   // The kernel tells a session's leader alone of a hang-up, and an inherited alarm is ours alone.
-  const bool is_for_group = info.ssi_signo == SIGINT || info.ssi_signo == SIGQUIT ||
-                            (info.ssi_signo == SIGHUP && ::getsid(0) != ::getpid());
+  const auto signal = static_cast<int>(info.ssi_signo);
+  const bool is_for_group = is_for_foreground(signal) || asks_for_terminal(signal) ||
+                            (signal == SIGHUP && ::getsid(0) != ::getpid());
   return info.ssi_code == SI_KERNEL && is_for_group;
 }
 
@@ -201,8 +216,10 @@ void OwnTerminal::stop_like(pid_t command) const {
   if (::getpgid(::getppid()) == ::getpgrp()) return;
   if (copier_) return copier_->stop_like(command);
   const Result<Fd> terminal = open_file("/dev/tty", O_RDONLY | O_NONBLOCK);
-  if (terminal && ::tcgetpgrp(terminal->get()) == ::getpgrp() && is_still_stopped(command))
-    ::kill(0, SIGTSTP);
+  const bool is_ours = terminal && (::tcgetpgrp(terminal->get()) == ::getpgrp() ||
+                                    command_group().has_borrowed(terminal->get()));
+  // A SIGCONT that we have yet to pass on will continue it.
+  if (is_ours && is_still_stopped(command) && !is_pending(SIGCONT)) ::kill(0, SIGTSTP);
 }
 
 void OwnTerminal::close(bool is_asked_for) {

@@ -23,6 +23,7 @@ class OwnTerminal {
 
   // Makes one if the options ask for it, and there is a screen to copy it to.
   Status open(const JobOptions& options);
+  bool exists() const { return screen_.has_value(); }
 
   // As fork(), but the child is on the job's terminal. The parent gets a process that stands for
   // the child: it passes the parent's signals on, and ends as the child does.

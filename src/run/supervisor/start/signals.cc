@@ -1,0 +1,112 @@
+#include "run/supervisor/start/signals.h"
+
+#include "run/state/witness.h"
+#include "run/supervisor/start/command_group.h"
+#include "run/supervisor/stops.h"
+#include "run/supervisor/terminal/own_terminal.h"
+
+namespace ahead::run {
+namespace {
+
+constexpr int kStops[] = {SIGTSTP, SIGTTIN, SIGTTOU};
+
+int pending_stop() {
+  for (const int signal : kStops) {
+    if (is_pending(signal)) return signal;
+  }
+  return 0;
+}
+
+}  // namespace
+
+// SIGPIPE and SIGXFSZ name the writer as their sender.
+bool is_our_own(const signalfd_siginfo& info) {
+  if (info.ssi_code != SI_USER) return info.ssi_signo == SIGCHLD;
+  return static_cast<pid_t>(info.ssi_pid) == ::getpid();
+}
+
+bool needs_passing_on(const signalfd_siginfo& info) {
+  return !is_our_own(info) && !own_terminal().has_reached_command(info);
+}
+
+Signals::Signals() {
+  sigfillset(&taken_);
+  for (const int signal : {SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT, SIGWINCH})
+    sigdelset(&taken_, signal);
+  ::sigprocmask(SIG_BLOCK, &taken_, &original_);
+  all_ = Fd(::signalfd(-1, &taken_, SFD_CLOEXEC));
+}
+
+void Signals::take_job_control() {
+  sigset_t all;
+  sigfillset(&all);
+  ::sigprocmask(SIG_BLOCK, &all, nullptr);
+  ::signalfd(fd(), &all, 0);
+  for (const int signal : {SIGCONT, SIGWINCH}) sigaddset(&taken_, signal);
+  has_job_control_ = true;
+}
+
+void Signals::release_job_control() {
+  if (!std::exchange(has_job_control_, false)) return;
+  command_group().take_terminal_back();
+  sigset_t mask;
+  ::sigorset(&mask, &taken_, &original_);
+  ::sigprocmask(SIG_SETMASK, &mask, nullptr);
+}
+
+signalfd_siginfo Signals::next() const {
+  signalfd_siginfo info{};
+  std::ignore = read_exactly(fd(), {reinterpret_cast<char*>(&info), sizeof info});
+  return info;
+}
+
+std::optional<Signals::Heard> Signals::hear(GroupWitness& witness) {
+  // SIGCHLD comes last: whether the command stays stopped depends on any SIGCONT before it.
+  sigset_t first = taken_;
+  sigdelset(&first, SIGCHLD);
+  std::optional<signalfd_siginfo> info = take_pending(first);
+  if (!info) info = take_pending(taken_);
+  if (!info) {
+    const int stop = has_job_control_ ? pending_stop() : 0;
+    return stop ? hear_stop(stop, witness) : std::nullopt;
+  }
+  Heard heard{*info, witness.group_of(*info), needs_passing_on(*info)};
+  if (heard.number() == SIGCONT) {
+    asked_stop_ = 0;
+    if (pending_stop()) return std::nullopt;  // which has cancelled it, and the witness's copy too
+  }
+  if (heard.group && !is_our_own(*info) &&
+      command_group().repeat(heard.number(), static_cast<pid_t>(info->ssi_pid)))
+    heard.is_for_command = false;
+  return heard;
+}
+
+// It stays pending while we think, so that a SIGCONT which comes meanwhile cancels it.
+std::optional<Signals::Heard> Signals::hear_stop(int signal, GroupWitness& witness) {
+  if (witness.group_of({.ssi_signo = static_cast<uint32_t>(signal), .ssi_pid = kAnySender})) {
+    if (asks_for_terminal(signal) && command_group().take_terminal_back()) {
+      ::kill(0, SIGCONT);
+    } else {
+      command_group().repeat(signal, 0);
+      let_pending_act(signal);
+    }
+    return std::nullopt;
+  }
+  const std::optional<signalfd_siginfo> info = take_pending(set_of({signal}));
+  if (!info) return std::nullopt;
+  if (!needs_passing_on(*info)) {  // it was the group's, before there was a witness
+    ::raise(signal), let_pending_act(signal);
+    return std::nullopt;
+  }
+  asked_stop_ = signal;
+  return Heard{.info = *info, .is_for_command = true};
+}
+
+bool Signals::stop_if_asked(pid_t command) {
+  if (!asked_stop_ || !is_still_stopped(command) || is_pending(SIGCONT)) return false;
+  ::raise(asked_stop_);
+  let_pending_act(std::exchange(asked_stop_, 0));
+  return true;
+}
+
+}  // namespace ahead::run
