@@ -99,7 +99,6 @@ def test_a_script_that_ignores_failed_output_outlasts_a_terminal_that_stalls_and
     assert (job.returncode, (office.mount / "original").read_text()) == (0, "done\n"), errors
 
 
-@pytest.mark.known_bug("reout6", controls=("control",))
 @ahead_or_waiting
 def test_a_childs_timeout_does_not_run_while_its_parents_question_is_held(lab, flags):
     """P1, P29. The question is answered as soon as it is shown."""

@@ -247,8 +247,15 @@ long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeva
 long sys_set_alarm(const SyscallArgs& call) {
   const bool may_start =
       call.number == SYS_alarm ? call.arguments[0] != 0 : call.arguments[0] == ITIMER_REAL;
-  if (may_start) AHEAD_PASS(await_question(STDIN_FILENO));
+  if (may_start) AHEAD_PASS(await_timed_question());
   return sys_set_timer(call);
+}
+
+long sys_timer_settime(int timer, int flags, const itimerspec* setting, itimerspec* before) {
+  if ((setting && !readable(setting)) || (before && !writable(before))) return -EFAULT;
+  if (setting && (setting->it_value.tv_sec || setting->it_value.tv_nsec))
+    AHEAD_PASS(await_timed_question());
+  return sys(SYS_timer_settime, timer, flags, setting, before);
 }
 
 // These are trapped only so that freezing a thread does not cut its sleep short.

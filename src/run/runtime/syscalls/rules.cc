@@ -197,7 +197,7 @@ constexpr Rule kRules[] = {
     WAITS(rt_tgsigqueueinfo, "ii"), OWN(harmless, nanosleep), OWN(harmless, clock_nanosleep),
     STORES(time), STORES(gettimeofday), OWN(harmless, clock_gettime), OWN(harmless, clock_getres),
     STORES(getitimer), BY(harmless, alarm, sys_set_alarm), BY(harmless, setitimer, sys_set_alarm),
-    OWN(harmless, timer_create), OWN(harmless, timer_delete), STORES(timer_settime),
+    OWN(harmless, timer_create), OWN(harmless, timer_delete), OWN(harmless, timer_settime),
     STORES(timer_gettime), UNTRAPPED(timer_getoverrun),
 };
 // clang-format on

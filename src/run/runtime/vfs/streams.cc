@@ -241,6 +241,10 @@ long await_question(int fd) {
              : 0;
 }
 
+long await_timed_question() {
+  return last_unshown_output() && is_fed_by_outsiders(STDIN_FILENO) ? await_shown_output() : 0;
+}
+
 long stream_offset(int fd, const Descriptor& stream) {
   const long offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
   if (offset < 0 || !job().sinks.might_have(stream.id)) return offset;
