@@ -22,4 +22,4 @@ the job would suspend the job. Lending the terminal at once takes it from the `l
 and the group gets a `SIGCONT`. Until then `tcgetpgrp` names the first group. A member that somebody stops before the scout has joined is
 taken to have asked for the terminal, and is continued.
 
-**Test.** `test_keys_reach_a_command_that_makes_itself_a_groups_leader`, and the three after it.
+**Test.** `test_keys_reach_a_command_that_makes_itself_a_groups_leader`, and the four after it.

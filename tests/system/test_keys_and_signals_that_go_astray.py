@@ -105,6 +105,17 @@ def test_a_groups_leader_and_the_rest_of_its_pipeline_read_the_terminal_in_turn(
 
 
 @IN_A_JOB_OR_NOT
+def test_control_z_leaves_a_groups_leader_running_where_no_shell_could_continue_it(lab, launcher):
+    """P1. As under `ssh -t`."""
+    terminal = Terminal([*launcher, "/usr/bin/timeout", "100", "sh", "-c", "echo ready; exec sed -u s/^/got-/"],
+                        lab.client("office", "20ms").mount, {})
+    try:
+        terminal.expect("ready"), terminal.type(CONTROL_Z, "^Z"), terminal.type("one\n", "got-one")
+    finally:
+        os.close(terminal.master), os.waitpid(terminal.pid, 0)
+
+
+@IN_A_JOB_OR_NOT
 def test_ahead_run_stops_and_continues_with_the_command_that_it_has_signalled(lab, launcher):
     """P25. The group has a parent in its session, without which SIGTSTP stops nobody."""
     with subprocess.Popen([*launcher, "sh", "-c", "echo $$; read x; echo $x"], cwd=lab.client("office", "20ms").mount,

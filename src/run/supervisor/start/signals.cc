@@ -89,6 +89,8 @@ std::optional<Signals::Heard> Signals::hear_stop(int signal, GroupWitness& witne
     } else {
       command_group().repeat(signal, 0);
       let_pending_act(signal);
+      // Under `ssh -t` no shell could continue us, so the kernel has not stopped us.
+      if (!is_pending(SIGCONT)) command_group().repeat(SIGCONT, 0);
     }
     return std::nullopt;
   }
