@@ -18,7 +18,7 @@ Only changed bytes are written back, since programs do edit a `pollfd` from anot
 **Still open.** What that table cannot size, or what is used at once: the arrays of `sendmmsg`, `io_submit` and `execve`, control messages, addresses, options of sockets, arguments of `ioctl`, extended attributes, `sigaction` and other small structures,
 listings of `/proc`, the old `getdents`, and the parts of a transfer that the runtime has cut short. Each needs its own row or copy. A general way would have to unwind the runtime from any fault, which holds locks.
 
-**Cost.** Not timed. Memory off the stack takes two more changes of the signal mask if the call has blocked signals already, and an array of over 2 KiB a mapping. A program with one thread pays only a copy of its folder entries.
+**Cost.** Not timed. Memory off the stack takes two more changes of the signal mask if the call has blocked signals already, and an array of over 8 KiB a mapping. A program with one thread pays only a copy of its folder entries.
 
 **Test.** `test_a_buffer_that_goes_during_any_transfer_gives_efault` and `test_memory_that_goes_while_a_call_sleeps_gives_efault`, whose case `sendmmsg` is
 expected to fail.

@@ -40,7 +40,7 @@ static long make(const char* call) {
     if (strcmp(call, "stat") == 0) stat("copy", (struct stat*)buffer);
     if (strcmp(call, "path") == 0 && again < 100) stat(buffer, &status), access(buffer, F_OK), close(open(buffer, O_RDONLY | O_CREAT, 0644));
     if (strcmp(call, "getcwd") == 0 && again < 100) syscall(SYS_getcwd, buffer, kBytes);
-    if (strcmp(call, "poll") == 0 && again < 3) poll((struct pollfd*)buffer, 512, 0);
+    if (strcmp(call, "poll") == 0 && again < 100) poll((struct pollfd*)buffer, 512, 0);
     if (strcmp(call, "getdents") == 0 && again < 20) lseek(folder, 0, SEEK_SET), syscall(SYS_getdents64, folder, buffer, 4096);
     if (strcmp(call, "parts") == 0 && again < 20) pwritev(copy, (struct iovec*)buffer, 1024, 0);
   }

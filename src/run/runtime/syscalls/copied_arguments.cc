@@ -19,7 +19,7 @@ class Copies {
   Copies(const Copies&) = delete;
   ~Copies() {
     for (const Copy& one : std::span(copies_, count_)) {
-      if (one.theirs.size() > kSmall) sys(SYS_munmap, one.ours, 2 * one.theirs.size());
+      if (one.is_mapped) sys(SYS_munmap, one.ours, 2 * one.theirs.size());
     }
   }
 
@@ -55,31 +55,34 @@ class Copies {
   }
 
  private:
-  static constexpr size_t kMostCopies = 4, kSmall = 2 * kKiB;
+  static constexpr size_t kMostCopies = 4, kAlignment = 16;
   static constexpr long kNowhere = 8;
   struct Copy {
     std::span<char> theirs;
     char* ours;  // followed by a second, which stays as it was
     bool may_change;
+    bool is_mapped;
   };
 
   void add(long& argument, size_t size, bool may_change) {
     if (!argument || size == 0) return;
-    const long room = size <= kSmall ? as_word(room_[count_])
-                                     : sys(SYS_mmap, 0, 2 * size, PROT_READ | PROT_WRITE,
-                                           MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    const bool fits = 2 * size <= sizeof room_ - used_;
+    const long room = fits ? as_word(room_ + used_)
+                           : sys(SYS_mmap, 0, 2 * size, PROT_READ | PROT_WRITE,
+                                 MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (room < 0) return;
     auto *theirs = reinterpret_cast<char*>(argument), *ours = reinterpret_cast<char*>(room);
-    copies_[count_++] = {{theirs, size}, ours, may_change};
+    copies_[count_++] = {{theirs, size}, ours, may_change, !fits};
+    if (fits) used_ += (2 * size + kAlignment - 1) / kAlignment * kAlignment;
     const bool is_good =
         take_bytes(ours, theirs, size) == 0 && (!may_change || writable(theirs, size));
     memcpy(ours + size, ours, size);
     argument = is_good ? room : kNowhere;
   }
 
-  size_t count_ = 0;
+  size_t count_ = 0, used_ = 0;
   Copy copies_[kMostCopies];
-  alignas(16) char room_[kMostCopies][2 * kSmall];
+  alignas(kAlignment) char room_[16 * kKiB];
 };
 
 // A count beyond its limit is left for the handler to refuse.
