@@ -17,6 +17,8 @@ first group, which takes the terminal back if one of its own members reads. In a
 
 **Tried and rejected.** On paper: a `setpgid` that changes nothing needs the runtime, which `--wait` lacks, and Ctrl-Z at the prompt of a shell in
 the job would suspend the job. Lending the terminal at once takes it from the `less` of every such pipeline.
+Where `ahead run` leads its session, the first fix counted on the kernel to ignore Ctrl-Z. But a checkpoint keeps the first group from being
+orphaned, and 18 of 60 jobs ended, as a stopped group does that is then orphaned.
 
 **Cost.** One more process for a job that leads a group on a terminal. It wakes ten times a second. The first read waits up to a tenth of a second,
 and the group gets a `SIGCONT`. Until then `tcgetpgrp` names the first group. A member that somebody stops before the scout has joined is

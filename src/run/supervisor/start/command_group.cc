@@ -150,7 +150,9 @@ void CommandGroup::lend(int terminal) {
   borrower_ = ::getpgrp();
   if (::tcsetpgrp(terminal, borrower_) < 0) return;
   ::kill(0, SIGCONT);
-  if (is_suspended_) ::kill(0, SIGTSTP);  // that may just have undone a Ctrl-Z
+  // That may just have undone a Ctrl-Z, and making up for it may undo the `fg` after that.
+  for (bool has_stopped = false; has_stopped != is_suspended_; has_stopped = !has_stopped)
+    ::kill(0, has_stopped ? SIGCONT : SIGTSTP);
 }
 
 }  // namespace ahead::run

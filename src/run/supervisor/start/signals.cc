@@ -87,9 +87,11 @@ std::optional<Signals::Heard> Signals::hear_stop(int signal, GroupWitness& witne
     if (asks_for_terminal(signal) && command_group().take_terminal_back()) {
       ::kill(0, SIGCONT);
     } else {
-      command_group().repeat(signal, 0);
+      // Under `ssh -t` no shell could continue us. The kernel sees that only if no checkpoint has
+      // stayed behind in our group.
+      const bool has_left = command_group().repeat(signal, 0);
+      if (has_left && ::getsid(0) == ::getpid()) take_pending(set_of({signal}));
       let_pending_act(signal);
-      // Under `ssh -t` no shell could continue us, so the kernel has not stopped us.
       if (!is_pending(SIGCONT)) command_group().repeat(SIGCONT, 0);
     }
     return std::nullopt;
