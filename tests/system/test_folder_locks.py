@@ -5,7 +5,9 @@ import pytest
 from controls import trigger
 from file_rig import script_file
 from harness import PYTHON, eventually
+from own_disks import needs_root
 from test_found_by_history import ASK, ask
+from test_shared_host import ALICE, BOB, Login
 
 
 def hold(start, command):
@@ -117,3 +119,30 @@ def test_flock_itself_refuses_a_folder_that_a_colleague_has_locked(lab, case):
     for step in reversed(steps) if "before" in case else steps:
         step()
     assert ask(program, '(fcntl := __import__("fcntl")).flock(9, fcntl.LOCK_EX | fcntl.LOCK_NB)') == "EAGAIN"
+
+
+@pytest.mark.parametrize("settings, command", [(["read_only = true"], "ls"), ([], "rmdir lock; mkdir lock; ls")],
+                         ids=["read-only", "removed"])
+def test_the_holder_of_a_folder_that_it_cannot_change_or_has_removed_goes_on(lab, settings, command):
+    lab.client("centre").plain("mkdir lock")
+    assert lab.client("office", settings=settings).plain(f"flock lock -c '{command}'").output == "lock\n"
+
+
+def test_a_daemon_stops_while_its_programs_wait_for_a_colleagues_lock_on_a_folder(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("mkdir lock")
+    hold(office.start_plain, "flock lock")
+    waiter = centre.start_plain("exec 9<lock; echo; flock 9; mkdir entered")
+    waiter.read_line(), centre.daemon("stop"), waiter.finish(1)
+    assert "stuck" not in lab.logs()["centre"] and office.plain("ls").output == "lock\n"
+
+
+@needs_root
+def test_users_of_a_shared_host_and_a_colleague_lose_no_update_under_a_folders_lock(lab):
+    centre = lab.client("centre", user="0:0")
+    centre.plain("chmod 777 .; mkdir lock; echo 0 >count; chmod 666 count")
+    host = lab.shared_host("farm")
+    script = "for _ in {1..15}; do flock lock -c 'read n <count; echo $((n + 1)) >count'; done"
+    for worker in [Login(host, ALICE).start(script), Login(host, BOB).start(script), centre.start_plain(script)]:
+        worker.finish()
+    assert int(centre.plain("cat count").output) == 45
