@@ -1,6 +1,5 @@
 """An inotify watch on the share hears what colleagues and jobs have saved, on the mount and in a job."""
 import os
-import select
 
 import pytest
 from harness import eventually, local
@@ -91,33 +90,41 @@ ssize_t readlinkat(int folder, const char* name, char* text, size_t room) {
     farm.plain("touch rtl/new"), watch.hears("CREATE new")
 
 
-@pytest.mark.known_bug("watch1")
 def test_a_watch_in_a_job_outlasts_its_daemon(lab):
     farm, office = lab.client("farm"), lab.client("office")
     farm.plain("mkdir rtl")
     earlier = Watch(office.start, "rtl")
     office.daemon("kill"), office.daemon("start")
-    later = Watch(office.start, "rtl")
-    farm.plain("touch rtl/new"), later.hears("CREATE new")
-    assert select.select([earlier.program.process.stdout], [], [], 3)[0]
-    earlier.hears("CREATE new")
+    farm.start_plain("while touch rtl/new && rm rtl/new; do sleep 0.2; done"), earlier.hears("CREATE new")
 
 
-def test_a_watch_in_a_job_is_told_that_it_has_ended_with_its_daemon(lab):
-    farm, office = lab.client("farm"), lab.client("office")
-    farm.plain("mkdir rtl")
-    job = office.start(python(lab, """
+def test_a_jobs_watches_keep_their_numbers_and_are_told_of_each_gap(lab):
+    lab.volume("create", "chip")
+    farm, office = lab.client("farm", user="0:0"), lab.client("office", user="1000:1000")
+    farm.plain("mkdir -p chip/rtl home/me gone unwanted; touch file; chmod 711 home; chmod 755 chip")
+    job = office.start(python(lab, f"""
         import ctypes, struct
-        libc, IN_CREATE = ctypes.CDLL(None), 0x100
+        libc, IN_CREATE_OR_MODIFY = ctypes.CDLL(None), 0x102
         events = libc.inotify_init()
-        for _ in range(2):
-            print(libc.inotify_add_watch(events, b"rtl", IN_CREATE) > 0)
-            print(hex(struct.unpack_from("iI", os.read(events, 4096))[1]))"""))
-    job.expects_outage = True
-    job.read_line(), office.daemon("kill"), office.daemon("start")
-    assert job.read_line() + job.read_line() == "0x8000\nTrue\n"  # IN_IGNORED
-    farm.plain("touch rtl/new")
-    assert job.finish().output == "0x100\n"
+        def watch(path): return libc.inotify_add_watch(events, path.encode(), IN_CREATE_OR_MODIFY)
+        def hear(*awaited):
+            left = set(awaited)
+            while left:
+                data = os.read(events, 4096)
+                while data:
+                    number, mask, _, length = struct.unpack_from("iIII", data)
+                    assert (number, mask) in awaited or mask in (2, 0x4000), (number, mask)
+                    left.discard((number, mask))
+                    data = data[16 + length:]
+            print(flush=True)
+        rtl, me, gone, unwanted, file, local = map(watch, "chip/rtl home/me gone unwanted file {lab.scratch}".split())
+        hear(), hear((-1, 0x4000), (gone, 0x8000))  # IN_Q_OVERFLOW, IN_IGNORED
+        assert watch("chip/moved") == rtl and watch(".") > local and libc.inotify_rm_watch(events, unwanted) == 0
+        hear((unwanted, 0x8000)), hear((-1, 0x4000)), hear((rtl, 0x100), (me, 0x100), (file, 2), (local, 0x100))"""))
+    job.read_line(), office.daemon("kill"), farm.plain("mv chip/rtl chip/moved; rmdir gone"), office.daemon("start")
+    job.read_line(), job.read_line(), office.daemon("stop"), office.daemon("start"), job.read_line()
+    farm.plain(f"touch unwanted/new chip/moved/new home/me/new {lab.scratch}/new; echo >>file")
+    job.finish()
 
 
 def test_a_watcher_never_hears_of_a_guess(lab):

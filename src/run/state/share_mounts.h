@@ -64,6 +64,8 @@ class ShareMounts {
   std::atomic<Cover> cover;
   // No mount that an absolute path can reach, of any file system, has the option nosymfollow.
   std::atomic<bool> all_follow_links;
+  std::atomic<int> moves_of_watches;  // that are not over: see run/state/watch_numbers.h
+  std::atomic<int> calls_on_watches;  // which would take the numbers that a move has chosen
 
  private:
   bool keep(std::string_view& point) {

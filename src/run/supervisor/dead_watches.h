@@ -1,13 +1,15 @@
-// An inotify watch is tied to the kernel's inode, and so hears nothing once its mount's daemon has
-// been replaced. The kernel says so only when nothing uses that mount any more.
+// See run/state/watch_numbers.h.
 #pragma once
 
 #include <sys/types.h>
 
+#include <vector>
+
 namespace ahead::run {
 
-// Removes the process's watches on that device, so that it reads IN_IGNORED for each. That takes
-// Linux 5.6, and the right to trace the process.
-void end_watches_on(dev_t device, pid_t process);
+// Moves the watches of these processes from that dead mount to the new one, in the background. One
+// that cannot be moved ends with IN_IGNORED, as after an unmount. It does nothing before Linux 5.6,
+// or where the supervisor may not trace the process.
+void move_watches_from(dev_t device, std::vector<pid_t> processes);
 
 }  // namespace ahead::run

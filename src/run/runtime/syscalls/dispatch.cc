@@ -11,6 +11,7 @@
 #include "run/runtime/syscalls/copied_arguments.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/inner_account.h"
+#include "run/runtime/syscalls/moved_watches.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
@@ -90,8 +91,9 @@ long follow_rule(const SyscallArgs& call) {
     redeliver_signals(std::ranges::count(kForks, call.number) > 0 ? kKeySignals : 0);
     if (process().awaiting_redelivery != kept) return kRestart;
   }
-  const long result =
-      program().is_threaded() ? call_with_copies(call, apply_rule) : apply_rule(call);
+  const long result = call_with_moved_watches(call, [](const SyscallArgs& made) {
+    return program().is_threaded() ? call_with_copies(made, apply_rule) : apply_rule(made);
+  });
   if (must_walk_again(result)) return kRestart;
   return result == -ESRCH ? answer_for_zombie(call) : result;
 }
