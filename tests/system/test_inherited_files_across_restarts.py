@@ -127,3 +127,11 @@ def test_a_lock_on_the_inherited_file_still_fences_the_job(lab, taker):
     await_pause(office, job), restart_daemon(office, "kill")
     assert job.finish(None).status != 0
     assert os.path.getsize(office.mount / "log") == 0
+
+
+@pytest.mark.known_bug("known3", controls=["control"])
+@pytest.mark.parametrize("use", ["flock 3", "setpriv echo late >&3", "echo late >&3"], ids=["flock", "plain", "control"])
+def test_an_inherited_file_can_be_locked_or_given_to_a_plain_program_after_a_restart(lab, use):
+    office = lab.client("office")
+    job = office.start_plain(f"exec {RUN} sh -c 'echo ready; read line; {use}' 3>file", stdin=subprocess.PIPE)
+    await_pause(office, job), restart_daemon(office, "kill"), job.tell(), job.finish()
