@@ -6,9 +6,10 @@ import time
 import pytest
 from file_rig import script_file
 from harness import BIN, PYTHON, eventually
-from harness.stale import await_rest
+from harness.stale import PAUSE, await_rest
 from harness.terminal import CONTROL_C, Terminal
 from operator_rig import ends_within
+from test_ended_jobs import has_no_batches
 
 pytestmark = pytest.mark.lab(servers=2, groups=2, leases=False)  # so that a read of the header is a guess
 
@@ -41,7 +42,6 @@ def test_a_killed_jobs_lock_passes_on_however_much_it_has_waiting_for_another_gr
     assert has_ended, "the lock was free only when the other group was back"
 
 
-@pytest.mark.known_bug("down7", controls=("control",))
 @pytest.mark.parametrize("copy, down", [("copy", 2), ("tools/copy", 2), ("copy", "all")],
                          ids=["reads_it", "writes_it", "control"])
 def test_control_c_cancels_a_command_that_began_when_its_group_was_known_to_be_down(lab, copy, down):
@@ -60,7 +60,6 @@ def test_control_c_cancels_a_command_that_began_when_its_group_was_known_to_be_d
     assert (has_prompt, (ann.mount / copy).exists()) == (True, False)
 
 
-@pytest.mark.known_bug("down9", controls=("control",))
 @pytest.mark.parametrize("count", [90, 5], ids=["many", "control"])
 def test_a_job_starts_in_a_healthy_volume_however_many_wait_for_another_group(lab, count):
     """P37, P75: their batches fill the budget that all jobs share, and the daemon then reads no job's message."""
@@ -74,3 +73,17 @@ def test_a_job_starts_in_a_healthy_volume_however_many_wait_for_another_group(la
     has_ended = ends_within(ann.start("echo text >unrelated"), 30)
     lab.server(2, "start")
     assert has_ended, "it ended only when the other group was back"
+
+
+@pytest.mark.parametrize("first, second", [("log", "tools/log"), ("tools/log", "log")], ids=["reads_it", "writes_it"])
+def test_changes_that_have_waited_in_their_job_are_saved_once_and_in_order(lab, first, second):
+    ann = client_with_a_header(lab)
+    job = ann.start(f"""exec 3>>{first} 4>>{second}; read text <tools/header; {PAUSE}
+        for n in 1 2 3; do read text <tools/header; echo $text$n >&3; echo $text$n >&4; done""", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    eventually(lambda: has_no_batches(ann))
+    lab.server(2, "kill"), job.tell()
+    eventually(lambda: "no answer from the servers" in lab.logs()["ann"]), await_rest(job)
+    assert ann.run("cat log").output == ""
+    lab.server(2, "start"), job.finish()
+    assert lab.client("bob").plain("cat log tools/log").output.split() == ["text1", "text2", "text3"] * 2

@@ -1,4 +1,5 @@
 // How a volume that is down holds up only the jobs, and the locks, that need it.
+#include <asio/post.hpp>
 #include <ranges>
 
 #include "client/daemon/job_server.h"
@@ -45,8 +46,19 @@ std::string JobServer::trouble_of(const Job& job) const {
 // Or a shell whose command was cancelled could do nothing more until that volume was back.
 void JobServer::pass_cancelled_batches(const Job& job) {
   Router& router = engine_.router();
-  if (job.stream && !router.are_all_down() && !router.trouble_of(*job.stream).empty())
-    router.skip_forgotten(*job.stream);
+  if (!job.stream || router.are_all_down() || router.trouble_of(*job.stream).empty()) return;
+  router.skip_forgotten(*job.stream);
+  if (!job.hello.takes_batches_back) return;
+  // Changes wait in their job, where they can be cancelled and take no room from other jobs. Not at
+  // once, since a batch may be in the middle of being submitted.
+  asio::post(retry_.get_executor(), [this, &router, stream = job.stream] {
+    const auto owner = std::ranges::find(jobs_, stream, &Job::stream);
+    if (owner == jobs_.end()) return;
+    router.skip_forgotten(*stream);
+    if (!router.may_give_back(*stream)) return;
+    handle(*owner, AskLink{});  // so that it knows what is down
+    router.give_back(*stream);
+  });
 }
 
 // Its stream ends only once every batch has a verdict. But one that has expired has been logged by

@@ -77,10 +77,36 @@ void BatchRouter::skip_forgotten(StreamId id) {
   for (size_t next = 1; next < stream.open.size() && !stream.open[next - 1].mutates; next++) {
     if (stream.open[next].after == 0) forgotten = next;
   }
-  if (forgotten == 0) return;
+  if (forgotten > 0) skip_first(id, forgotten);
+}
+
+bool BatchRouter::may_give_back(StreamId id, const std::vector<VolumeId>& down) const {
+  const auto found = streams_.find(id);
+  if (found == streams_.end() || found->second.is_advancing) return false;
+  const Stream& stream = found->second;
+  const auto is_unsaved = [&](const OpenBatch& open) {
+    if (open.state == OpenBatch::State::sent) return volumes_.has_sent_none(open.sent_to, id);
+    return open.state == OpenBatch::State::unsent || open.has(Outcome::skipped);
+  };
+  return std::ranges::any_of(stream.open, &OpenBatch::mutates) &&
+         std::ranges::count(down, stream.awaits_volume.value_or(stream.open.front().sent_to)) > 0 &&
+         std::ranges::all_of(stream.open, is_unsaved);
+}
+
+void BatchRouter::give_back(StreamId id, const std::vector<VolumeId>& down) {
+  if (!may_give_back(id, down)) return;
+  Stream& stream = streams_.at(id);
+  for (const OpenBatch& open : stream.open) {
+    if (open.state == OpenBatch::State::sent) volumes_.withdraw(open.sent_to, id);
+  }
+  skip_first(id, stream.open.size());
+}
+
+void BatchRouter::skip_first(StreamId id, size_t count) {
+  Stream& stream = streams_.at(id);
   stream.awaits_volume.reset();
   stream.is_advancing = true;
-  for (; forgotten > 0; forgotten--)
+  for (; count > 0; count--)
     deliver_first(stream, Judgement{{id, stream.open.front().id, Outcome::skipped}});
   stream.is_advancing = false;
   advance(id);

@@ -39,6 +39,8 @@ class BatchRouter {
     // stream is past that. An error ends the stream.
     std::function<Status(StreamId, std::optional<VolumeId>)> note_unreachable =
         [](StreamId, std::optional<VolumeId>) { return Status(); };
+    std::function<bool(VolumeId, StreamId)> has_sent_none;
+    std::function<void(VolumeId, StreamId)> withdraw;
   };
 
   explicit BatchRouter(Volumes volumes) : volumes_(std::move(volumes)) {}
@@ -50,6 +52,11 @@ class BatchRouter {
   void aim(StreamId id, VolumeId volume) { streams_[id].aimed_at = volume; }
   // Answers as skipped the first batches, if they change nothing and the next follows from none.
   void skip_forgotten(StreamId id);
+  // Whether the stream has changes that wait for one of those volumes, and no server has passed
+  // any of its open batches or ever could.
+  bool may_give_back(StreamId id, const std::vector<VolumeId>& down) const;
+  // Answers them all as skipped, if that is so.
+  void give_back(StreamId id, const std::vector<VolumeId>& down);
   void end_stream(StreamId id);
   bool has_open_batches(StreamId id) const {
     return streams_.contains(id) && !streams_.at(id).open.empty();
@@ -106,6 +113,7 @@ class BatchRouter {
   // Counts its first `batches` open ones as passed.
   static std::set<VolumeId> volumes_locked_by(const Stream& holder, size_t batches);
   void advance(StreamId id);
+  void skip_first(StreamId id, size_t count);
   // These three return whether they did anything.
   bool settle_first(StreamId id, Stream& stream);
   bool send_next(Stream& stream);

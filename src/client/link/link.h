@@ -69,6 +69,7 @@ class Link {
   std::shared_ptr<const Batch> submit(Batch batch, Session::OnJudgement done,
                                       Deduplication deduplication = {});
   void end_stream(StreamId stream) { session_.end_stream(stream); }
+  void withdraw(StreamId stream) { session_.withdraw(stream); }
   void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
   // Sends a message that has no answer, if there is a sequencer.
   void tell(const ToServer& message);

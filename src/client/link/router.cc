@@ -190,7 +190,12 @@ BatchRouter::Volumes Router::links_for_batches() {
                                         : Status());
                              });
           },
-      .note_unreachable = std::bind_front(&Router::note_unreachable, this)};
+      .note_unreachable = std::bind_front(&Router::note_unreachable, this),
+      .has_sent_none =
+          [this](VolumeId volume, StreamId stream) {
+            return link(volume).session().has_sent_none(stream);
+          },
+      .withdraw = [this](VolumeId volume, StreamId stream) { link(volume).withdraw(stream); }};
 }
 
 Status Router::note_unreachable(StreamId stream, std::optional<VolumeId> volume) {

@@ -34,11 +34,15 @@ class Router {
   }
   void end_stream(StreamId stream) { batches_.end_stream(stream); }
   bool has_open_batches(StreamId stream) const { return batches_.has_open_batches(stream); }
-  // These three are as in BatchRouter.
+  // These five are as in BatchRouter.
   void aim(StreamId stream, VolumeId volume) {
     if (links_.contains(volume)) batches_.aim(stream, volume);
   }
   void skip_forgotten(StreamId stream) { batches_.skip_forgotten(stream); }
+  bool may_give_back(StreamId stream) const {
+    return batches_.may_give_back(stream, volumes_down_alone());
+  }
+  void give_back(StreamId stream) { batches_.give_back(stream, volumes_down_alone()); }
   std::set<VolumeId> volumes_locked_by(StreamId stream) const {
     return batches_.volumes_locked_by(stream);
   }

@@ -88,6 +88,15 @@ void Session::end_stream(StreamId id) {
   advance(id);
 }
 
+bool Session::has_sent_none(StreamId id) const {
+  return std::ranges::none_of(streams_.at(id).open, &OpenBatch::sendings);
+}
+
+void Session::withdraw(StreamId id) {
+  AHEAD_CHECK(has_sent_none(id));
+  open_batches_ -= std::exchange(streams_.at(id).open, {}).size();
+}
+
 void Session::finish_first(Stream& stream, Result<Judgement> outcome) {
   const OpenBatch first = std::move(stream.open.front());
   stream.open.pop_front();

@@ -61,6 +61,10 @@ class Session {
                                       Deduplication deduplication = {});
   // Takes effect once the stream's batches have been judged.
   void end_stream(StreamId id);
+  // Whether none of the stream's open batches has ever left this machine.
+  bool has_sent_none(StreamId id) const;
+  // Forgets them, with no answer, if that is so.
+  void withdraw(StreamId id);
   // Gives the request its id.
   void ask(Request request, OnReply on_reply);
 

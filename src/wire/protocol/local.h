@@ -39,9 +39,11 @@ struct JobHello {
   // one that has been saved, and is sent only for its verdict.
   std::optional<StreamId> former_stream;
   bool is_patient = false;  // it waits for the servers beyond the client's `patience`
+  // Its batches may be answered as skipped, because the first needs a volume that is down.
+  bool takes_batches_back = false;
 
   AHEAD_FIELDS(version, folder, command)
-  AHEAD_ADDED_FIELDS(former_stream, is_patient)
+  AHEAD_ADDED_FIELDS(former_stream, is_patient, takes_batches_back)
 };
 
 // Inode numbers for the job alone. One follows the welcome, and one answers each MoreInos.

@@ -163,7 +163,7 @@ void Pipeline::send_ready() {
     if (warnings_.holds_back(pending_[sent_].range)) return;
     if (awaits_effects(pending_[sent_].range) || is_found_wrong(pending_[sent_])) return;
     std::vector<JournalStep> steps = steps_in(pending_[sent_].range);
-    if (is_held_back_ && holds_back(steps)) return;
+    if (is_held_back_ && holds_back(pending_[sent_], steps)) return;
     if (!may_overtake_temporaries(pending_[sent_], steps)) return;
     send(pending_[sent_], std::move(steps));
   }
@@ -209,15 +209,35 @@ void Pipeline::note_groups(uint64_t generation) {
   job().journal.ask_to_close_batch(Journal::Urgency::due);  // which has that batch sent
 }
 
+void Pipeline::hold_back(bool is_any_down, std::vector<VolumeId> down_alone) {
+  is_held_back_ = is_any_down || !down_alone.empty();
+  if (down_alone == down_alone_) return;
+  down_alone_ = std::move(down_alone);
+  for (Pending& batch : pending_) batch.was_given_back = false;
+}
+
+void Pipeline::take_back(Pending& batch) {
+  if (down_alone_.empty()) abandon_job("the server skipped a batch for no reason");
+  unsend();
+  batch.was_given_back = true;
+  advance();
+}
+
 // It goes by the volume that would judge the batch. That may have copies of the folders above it,
-// so a guess about another does not show that the other is needed.
-bool Pipeline::holds_back(const std::vector<JournalStep>& steps) {
+// so a guess about another does not show that the other is needed. Only its sequencer can say.
+bool Pipeline::holds_back(const Pending& batch, const std::vector<JournalStep>& steps) {
   if (steps.empty()) return false;
   const auto change = std::ranges::find_if(steps, &JournalStep::change);
   const VolumeId volume = change == steps.end() ? volume_of(steps.back().guess->ino)
                                                 : volume_of(change->change->mutation);
-  if (!down_alone_.empty() && std::ranges::count(down_alone_, volume) == 0) return false;
-  probe_link(volume);
+  const auto is_down = [this](VolumeId one) { return std::ranges::count(down_alone_, one) > 0; };
+  if (down_alone_.empty() || is_down(volume)) return probe_link(volume), true;
+  if (!batch.was_given_back) return false;
+  VolumeId needed = down_alone_.back();
+  for (const JournalStep& step : steps) {
+    if (step.guess && is_down(volume_of(step.guess->ino))) needed = volume_of(step.guess->ino);
+  }
+  probe_link(needed);
   return true;
 }
 
@@ -353,7 +373,7 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   const auto batch = std::ranges::find(pending_, verdict.id, &Pending::id);
   if (batch == pending_.end()) return;
   if (verdict.outcome == Verdict::Outcome::skipped) {
-    if (!has_failed_batch_) abandon_job("the server skipped a batch for no reason");
+    if (!has_failed_batch_) take_back(*batch);
     return;
   }
   round_trip_ = round_trip;

@@ -67,10 +67,7 @@ class Pipeline {
   void cancel(Blame blame) REQUIRES_JOB_LOCK;
   // Nothing more is sent that needs a volume which is down, so that it can still be cancelled. With
   // no `down_alone`, all are.
-  void hold_back(bool is_any_down, std::vector<VolumeId> down_alone = {}) {
-    is_held_back_ = is_any_down;
-    down_alone_ = std::move(down_alone);
-  }
+  void hold_back(bool is_any_down, std::vector<VolumeId> down_alone = {});
   // Whether a batch has gone unanswered, or has been held back, since then.
   bool is_waiting_since(Time then) const;
 
@@ -96,6 +93,7 @@ class Pipeline {
     Time hold_asked_at = 0, held_until = 0;  // see rechecks.h
     uint64_t hold_id = 0;                    // see ask_for_narrow_hold(); 0 once that is answered
     bool rechecks_alone = false;
+    bool was_given_back = false;         // by the daemon, since it needs one of `down_alone_`
     std::optional<Blame> wrong_at_home;  // see is_found_wrong()
     Verdict verdict;
     Account::Flight flight;
@@ -109,7 +107,8 @@ class Pipeline {
   void add_date(const Pending& batch, const std::vector<JournalStep>& steps, Batch& message);
   void ask_for_narrow_hold(Pending& batch);
   void judge_narrow_hold(Pending& batch, const Verdict& verdict);
-  bool holds_back(const std::vector<JournalStep>& steps);
+  bool holds_back(const Pending& batch, const std::vector<JournalStep>& steps);
+  void take_back(Pending& batch);
   void probe_link(VolumeId volume);
   const BufferedGuess* choose_to_spoil(const std::vector<JournalStep>& all_steps);
   bool advance_oldest();

@@ -86,7 +86,7 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
   for (const std::string& word : options.command)
     hello.command += (hello.command.empty() ? "" : " ") + word;
   hello.command.resize(std::min(hello.command.size(), kMaxPath));
-  hello.is_patient = true;
+  hello.is_patient = hello.takes_batches_back = true;
   AHEAD_TRY(socket->send(hello));
   AHEAD_TRY(await_first_word(*socket, options));
   auto answer = socket->receive();
