@@ -14,11 +14,14 @@ A date from before a failover should do the same.
 **Fix.** The coordinator converts `alive_at` to its own clock, by the function that converts the batch's date. That errs towards
 earlier times, so it can only call more writes overtaken.
 
-**Still open.** A date that nobody can convert counts as overtaken: one from before a failover, or of a volume that has just gone down.
-Such a write is dropped, since it might land on a colleague's save. The file's change time could decide, but only as well as the machines agree
-on the time of day.
+Nobody can convert a date from before a failover, or one of a volume that has gone down. So such a batch also lists the version that each
+step's maker knew of its files, in an added field. A step that finds that version overwrites nothing. The file's change time could have decided too,
+but only as well as the machines agree on the time of day.
 
-**Cost.** Such a batch may wait for one probe of the other volume's clock, and for 0.3 s if that is down.
+**What remains.** With such a date the write is still dropped if the job's copy of the file was stale, if the job has rolled back since the write, or if the
+servers are of an earlier release.
+
+**Cost.** Such a batch may wait for one probe of the other volume's clock, and for 0.3 s if that is down. Each change takes 32 more bytes of the journal.
 
 **Test.** `tests/system/test_interrupts_across_volumes.py`.
 

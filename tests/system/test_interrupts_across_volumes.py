@@ -31,3 +31,21 @@ def test_a_write_from_before_control_c_is_saved_though_a_colleague_has_read_its_
     terminal.type(CONTROL_C, "ready> ")
     ann.link("--rtt=20ms"), terminal.type("exit\n"), os.waitpid(terminal.pid, 0)
     assert bob.plain(f"cat {place}/result").output == "new\n"
+
+
+@pytest.mark.parametrize("colleague, kept", [("cat result", "new"), ("printf bob 1<>result", "bob")], ids=["read", "overwritten"])
+def test_a_write_from_before_control_c_outlasts_a_failover_unless_it_would_overwrite_a_later_one(lab, colleague, kept):
+    """P307: the new sequencer cannot judge the old one's date, and goes by the file's version."""
+    ann, bob = lab.client("ann", "20ms"), lab.client("bob")
+    ann.plain("echo old >result; echo text >header; cat result header")
+    (program := lab.scratch / "writer.py").write_text(WRITER)
+    terminal = Terminal([str(BIN / "ahead"), "shell", "bash", "--norc"], ann.mount, {"PS1": "ready> ", "HISTFILE": "/dev/null"})
+    terminal.expect("ready> ")
+    terminal.type(f"{PYTHON} {program} .\n", "opened\r"), terminal.type("\n", "read\r")
+    eventually(lambda: has_no_batches(ann))
+    ann.link("--cut"), terminal.type("\n")
+    eventually(lambda: not has_no_batches(ann))
+    terminal.type(CONTROL_C), lab.server(1, "kill"), lab.server(1, "start")
+    bob.plain(colleague)
+    ann.link("--heal"), terminal.expect("ready> "), terminal.type("exit\n"), os.waitpid(terminal.pid, 0)
+    assert bob.plain("cat result").output == kept + "\n"

@@ -46,7 +46,7 @@ bool vet(const Batch& batch) {
                                  !batch.leased_reads.empty() || !batch.doubted_groups.empty() ||
                                  !batch.seen.empty();
   if (has_daemons_parts || batch.after >= batch.id) return false;
-  size_t count = 0, bytes = batch.steps.size();
+  size_t count = 0, bytes = batch.steps.size() + batch.known_versions.size() * sizeof(KnownVersion);
   StepReader reader(batch.steps);
   while (const Step* step = reader.next()) {
     const auto* mutation = std::get_if<Mutation>(step);
@@ -55,6 +55,7 @@ bool vet(const Batch& batch) {
     if (++count > kMaxBatchSteps || longest_name > kMaxName) return false;
     if (mutation) bytes += kBytesAddedForMutation;
   }
+  if (batch.known_versions.size() > 2 * count) return false;
   return !reader.malformed() && bytes <= kMaxMessageBytes - kMaxRequestBytes;
 }
 

@@ -127,6 +127,12 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   change.mutation.heard = actor.heard;
   actor.changed = std::max(actor.changed, mutation.time);
   change.plan = plan;
+  for (int i = 0; i < plan.touch_count; i++) {
+    const Touch& touch = plan.touches[i];
+    const Overlay::Node* node =
+        touch.role == Touch::Role::folder ? nullptr : job().overlay.find(touch.ino);
+    change.versions_before[i] = node ? node->now.version : 0;
+  }
   change.streamed = actor.antecedents.streamed;
   change.overtakes = actor.antecedents.overtaken;
   if (actor.antecedents.in_flight > journal.last_overtaken)

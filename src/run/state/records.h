@@ -73,6 +73,8 @@ struct Change : Writing {
 
   Mutation mutation;
   Plan plan;
+  // Of each inode that the plan touches and that it could overwrite, as the overlay had it, or 0.
+  Version versions_before[std::size(Plan{}.touches)];
   TimedChange timed_before;  // in its process's past
   Position overtakes;        // the last change to the guarded $TMPDIR that it follows from
   bool is_guess;    // its process has a checkpoint to go back to, should the server refuse it

@@ -79,6 +79,7 @@ DateCheck::DateCheck(Backdating& backdating, const Batch& batch, std::optional<T
     : all_(backdating),
       stream_(batch.stream),
       alive_at_(batch.alive_at),
+      known_versions_(batch.known_versions),
       waits_for_turn_(batch.waits_for_turn) {
   if (converted_alive_at) alive_at_ = Date{all_.now_.epoch, *converted_alive_at, all_.now_.volume};
   if (!batch.date || batch.dated_steps == 0) return;
@@ -175,7 +176,8 @@ Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
   return latest;
 }
 
-bool DateCheck::is_overtaken(const Mutation& mutation, const Plan& plan) const {
+bool DateCheck::is_overtaken(uint32_t step, const Mutation& mutation, const Plan& plan,
+                             StateCache& state) const {
   if (!alive_at_ || !all_.uses_ || mutation.verb == Verb::lock || mutation.is_append())
     return false;
   // A date lies in the future if this clock has stood still since the client last read it.
@@ -183,8 +185,11 @@ bool DateCheck::is_overtaken(const Mutation& mutation, const Plan& plan) const {
   const bool can_judge = alive_at_->volume == now.volume && alive_at_->epoch == now.epoch &&
                          alive_at_->time <= now.time;
   return std::any_of(plan.touches, plan.touches + plan.touch_count, [&](const Touch& touch) {
-    return touch.role != Touch::Role::created && touch.role != Touch::Role::folder &&
-           (!can_judge || last_change_under(mutation, touch.ino) > alive_at_->time);
+    if (touch.role == Touch::Role::created || touch.role == Touch::Role::folder) return false;
+    if (can_judge) return last_change_under(mutation, touch.ino) > alive_at_->time;
+    const InodeRow* const row = state.find(touch.ino);
+    return !row || !std::ranges::binary_search(known_versions_,
+                                               KnownVersion{step, touch.ino, row->inode.version});
   });
 }
 
@@ -220,7 +225,7 @@ void DateCheck::check(uint32_t step, const Mutation& mutation, const Plan& plan,
                       StateCache& state) {
   if (step < dated_steps_ && !mutation.has(Mutation::kUndated))
     judge(step, std::max(last_touch(mutation, plan), last_read_of_a_tree_above(plan, state)));
-  if (overtaken_.size() < kMaxFactsPerVerdict && is_overtaken(mutation, plan))
+  if (overtaken_.size() < kMaxFactsPerVerdict && is_overtaken(step, mutation, plan, state))
     overtaken_.push_back({step, Conflict::kOvertaken});
   if (mutation.verb == Verb::lock) return note(Use::lock, mutation.ino);
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {

@@ -105,7 +105,8 @@ class DateCheck {
   using Use = Backdating::Use;
 
   Time last_touch(const Mutation& mutation, const Plan& plan) const;
-  bool is_overtaken(const Mutation& mutation, const Plan& plan) const;
+  bool is_overtaken(uint32_t step, const Mutation& mutation, const Plan& plan,
+                    StateCache& state) const;
   Time last_change_under(const Mutation& mutation, Ino file) const;
   Time last_read_of_a_tree_above(const Plan& plan, StateCache& state);
   Time last_touch_of_name(Ino folder, std::string_view name) const;
@@ -120,6 +121,7 @@ class DateCheck {
   Backdating& all_;
   const StreamId stream_;
   std::optional<Date> alive_at_;
+  const std::span<const KnownVersion> known_versions_;
   const bool waits_for_turn_;
   Time date_ = 0;
   uint32_t dated_steps_ = 0;

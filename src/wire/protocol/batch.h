@@ -93,6 +93,17 @@ struct Expiry {
   AHEAD_FIELDS(date, file, content_version)
 };
 
+// What the maker of a step knew of an inode that the step changes.
+struct KnownVersion {
+  uint32_t step = 0;
+  Ino ino{};
+  Version version = 0;
+
+  auto operator<=>(const KnownVersion&) const = default;
+
+  AHEAD_FIELDS(step, ino, version)
+};
+
 struct Batch {
   static constexpr uint32_t kEveryGroup = UINT32_MAX;
 
@@ -134,10 +145,14 @@ struct Batch {
   // Its sender gives it a new `alive_at` each time. So it is deferred if it has been overtaken, and
   // others must then let it pass: see server/sequencer/change_turns.h.
   bool waits_for_turn = false;
+  // For an `alive_at` that the sequencer cannot judge, as after a failover. A step is not overtaken
+  // if it finds these versions. In rising order.
+  std::vector<KnownVersion> known_versions;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
   AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold, expires,
-                     assumed_groups, doubted_groups, seen, alive_at, has_returned, waits_for_turn)
+                     assumed_groups, doubted_groups, seen, alive_at, has_returned, waits_for_turn,
+                     known_versions)
 };
 
 inline Batch without_steps(const Batch& batch) {
@@ -149,7 +164,8 @@ inline Batch without_steps(const Batch& batch) {
           batch.hold,           batch.expires,
           batch.assumed_groups, batch.doubted_groups,
           batch.seen,           batch.alive_at,
-          batch.has_returned,   batch.waits_for_turn};
+          batch.has_returned,   batch.waits_for_turn,
+          batch.known_versions};
 }
 
 // A step that the server would not accept.

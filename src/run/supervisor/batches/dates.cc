@@ -97,6 +97,21 @@ Blame repeat_looks_after_output(const BatchRange& range) {
   return blame;
 }
 
+std::vector<KnownVersion> known_versions(const std::vector<JournalStep>& steps) {
+  std::vector<KnownVersion> known;
+  for (uint32_t step = 0; step < steps.size(); step++) {
+    const Change* const change = steps[step].change;
+    // A version may have been counted on from a change that has been undone since.
+    if (!change || change->at <= job().journal.last_rollback) continue;
+    for (int i = 0; i < change->plan.touch_count; i++) {
+      if (const Version version = change->versions_before[i])
+        known.push_back({step, change->plan.touches[i].ino, version});
+    }
+  }
+  std::ranges::sort(known);
+  return known;
+}
+
 void Dates::start(std::optional<Date> clock) {
   Looks& looks = job().looks;
   looks.sequencer_clock.observe(clock.value_or(Date{}), read_clock());

@@ -44,6 +44,9 @@ class LookRepeater {
 // For a batch that is about to be sent, and whose barrier has fallen.
 Blame repeat_looks_after_output(const BatchRange& range);
 
+// See Batch::known_versions.
+std::vector<KnownVersion> known_versions(const std::vector<JournalStep>& steps);
+
 inline bool is_late(const Verdict& verdict) {
   return !verdict.conflicts.empty() && verdict.conflicts.front().is_about_date();
 }

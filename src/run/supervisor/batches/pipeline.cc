@@ -343,6 +343,7 @@ void Pipeline::judge_narrow_hold(Pending& batch, const Verdict& verdict) {
 void Pipeline::add_date(const Pending& batch, const std::vector<JournalStep>& steps,
                         Batch& message) {
   message.alive_at = batch.alive_at;
+  if (batch.alive_at) message.known_versions = known_versions(steps);
   if (batch.date.epoch == 0) return;
   const Position through = std::min(batch.dated_through, Dates::last_to_need_date());
   message.dated_steps =
