@@ -9,7 +9,7 @@ repeated one no longer knew the address. So etcd could be left with a dead voter
 
 | Option | |
 |---|---|
-| Stop the member, or stop using it, before it is removed | Not built. Of two servers, the one that goes is needed to commit its own removal. The others read from it too, and one that is cut off learns of its removal only from etcd, with its own server's polls under way |
+| Stop the member, or stop using it, before it is removed | Not built at first. Of two servers, the one that goes is needed to commit its own removal. The others read from it too, and one that is cut off learns of its removal only from etcd, with its own server's polls under way |
 | Take the roster's entry first | Not built. That revokes the member's certificate, so a crash between the halves leaves a group of two without a majority for good |
 | A mark in the roster that says "leaving" | Not built. It needs a new format, and a removal that failed would leave it to act months later |
 | **etcd's own list is the mark** | Built. A server gives up its vote and distrusts its disk before it removes its own member. So if neither is so and its member is gone, somebody has begun to remove it, and it finishes that instead of joining again |
@@ -20,9 +20,8 @@ still get a learner. It is promoted only if the roster named it after the learne
 **A second reading** removed a server that was cut off, paused, killed or wiped, both wholly and halfway. In one case of the eight it joined again: halfway, with an empty disk, which is in doubt for a reason of its own.
 Its vote in the roster shows just as well that it did not remove the member itself, so that now counts too. The sweep lists the members before it reads the roster, and removes them by id, so it cannot take one that the roster names.
 
-**The panic stays possible**, and is harmless. The server now copies its member's output, and keeps back a trace until it knows whether it was removed. If so it
-says that in one line. Otherwise, or after 30 s without knowing, the whole trace goes to the log, where the tests' check for defects finds it as before.
-Under the recorder's load five of eight removals ended in another panic, from a `Status` call, which etcd first logs as a line of JSON. That line is kept back too.
+**The panic** was at first only kept out of the log. Under the recorder's load five of eight removals ended in another, from a `Status` call.
+The first option was [built after all](bugs/a-removed-etcd-member-panicked.md): a member can go on voting while nobody uses it.
 
 ## A paused group that was not healthy after 150 s
 

@@ -1,5 +1,8 @@
 """Does to a lab's etcd members, which it names by their process ids, what only their servers normally do."""
+import os
 import re
+import select
+import signal
 import struct
 import subprocess
 from pathlib import Path
@@ -31,3 +34,15 @@ def remove_member(member, through):
         return listed and member not in listed
 
     eventually(is_removed)
+
+
+def remove_idle_member(pid, server, through):
+    """The same for a server that is up. A real removal has it stop using its member first, and a pause stands in for that."""
+    member, ending = member_id(pid), os.pidfd_open(pid)
+    os.kill(server, signal.SIGSTOP)
+    try:
+        remove_member(member, through)
+        eventually(lambda: select.select([ending], [], [], 0)[0])
+    finally:
+        os.close(ending)
+        os.kill(server, signal.SIGCONT)

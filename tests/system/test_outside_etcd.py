@@ -1,5 +1,7 @@
-"""Foundings on an etcd that is not the cluster's own, and that already has a log under the same prefix."""
+"""Foundings on an etcd that is not the cluster's own, and that is too old, or already has a log under the same prefix."""
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 from cluster_rig import admit_users, ahead, data, fresh_client, spare_host
@@ -9,14 +11,20 @@ from test_membership import found_again
 pytestmark = pytest.mark.lab(servers=3, leases=False)
 
 
-def use_an_outside_etcd(lab):
+def start_an_outside_etcd(lab, program="etcd"):
     """Returns the setting that names it."""
     host, keys = lab.server_config(1)["listen"].split(":")[0], lab.folder / "server-1/credentials"
     setting = f"etcd = ['{host}:2379']"
     found_again(lab, f"cluster.{setting}")
-    lab.adopt(Job(f"""exec etcd --data-dir=etcd --listen-peer-urls=http://{host}:2380 --listen-client-urls=https://{host}:2379 \
+    lab.adopt(Job(f"""exec {program} --data-dir=etcd --listen-peer-urls=http://{host}:2380 \
+                      --listen-client-urls=https://{host}:2379 \
                       --advertise-client-urls=https://{host}:2379 --cert-file={keys}/cert.pem --key-file={keys}/key.pem \
                       --client-cert-auth --trusted-ca-file={keys}/servers-ca.pem --logger=zap --log-level=error""", lab.scratch))
+    return setting
+
+
+def use_an_outside_etcd(lab):
+    setting = start_an_outside_etcd(lab)
     lab.server("all", "start")
     admit_users(lab)
     return setting
@@ -63,3 +71,15 @@ def test_a_second_group_does_not_take_the_first_groups_log_for_its_own(lab, pref
         refuses = not prefix and any("prefix" in server.errors for server in servers)
         return refuses or ahead("cluster", "status", lab.folder, status=None).count("Serving") == 2
     eventually(serves_or_refuses, 100 if prefix else 20)
+
+
+def test_an_outside_etcd_that_can_lose_confirmed_writes_is_refused(lab):
+    """The installed one stands in for it, with another number."""
+    version = subprocess.check_output(["etcd", "--version"]).split()[2]
+    older = version[:4].ljust(len(version), b"0")
+    program = lab.scratch / "older-etcd"
+    program.write_bytes(Path(shutil.which("etcd")).read_bytes().replace(version, older))
+    program.chmod(0o755)
+    start_an_outside_etcd(lab, program)
+    server = lab.adopt(Job(f"exec {BIN}/ahead server --config server-1/server.toml", lab.folder))
+    assert "install 3.4.22 or a later" in server.finish(1).errors

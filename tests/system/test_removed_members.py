@@ -11,8 +11,16 @@ from harness import etcd, eventually
 pytestmark = pytest.mark.lab(servers=3, settings=["threads = 2"])
 
 
+def child_of(pid):
+    return int(subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(pid)]))
+
+
+def remove_idle_member(lab, number, pid):
+    etcd.remove_idle_member(pid, lab.pid(f"server-{number}"), *members(lab, 1))
+
+
 def start_with_a_member_that_panics_at_its_end(lab, number):
-    """etcd 3.4 does so only if a request is under way just as it is removed. Returns what reads the server's log."""
+    """Returns what reads the server's log."""
     lab.server(number, "stop")
     program = lab.scratch / "etcd"
     program.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {shutil.which("etcd")} "$@"\n'
@@ -26,17 +34,32 @@ def start_with_a_member_that_panics_at_its_end(lab, number):
     return lambda: lab.logs()[f"server-{number}"]
 
 
-def test_a_crash_of_a_removed_member_is_reported_as_its_removal(lab):
+@pytest.mark.parametrize("first", ["the sequencer", "a follower"])
+def test_members_end_without_a_crash_as_three_servers_become_one(lab, first):
+    """The second is needed for the majority that removes it."""
+    await_spare(lab.folder, 1)
+    leader = lab.leader()
+    numbers = sorted((1, 2, 3), key=lambda number: (number == leader) != (first == "the sequencer"))
+    for number in numbers[:2]:
+        ahead("cluster", "remove", lab.folder, number)
+        eventually(lambda: "has been removed" in lab.logs()[f"server-{number}"])
+        await_spare(lab.folder, 0)
+    for log in lab.logs().values():
+        assert "panic" not in log and "joins as a new member" not in log
+
+
+def test_a_crash_of_a_removed_member_is_shown(lab):
     log = start_with_a_member_that_panics_at_its_end(lab, 3)
-    ahead("cluster", "remove", lab.folder, 3)
+    [script] = members(lab, 3)
+    remove_idle_member(lab, 3, child_of(script))
     eventually(lambda: "has been removed" in log())
-    assert "panic" not in log() and "joins as a new member" not in log()
+    assert "panic: staged" in log() and "joins as a new member" not in log()
 
 
 def test_any_other_crash_of_a_member_is_shown(lab):
     log = start_with_a_member_that_panics_at_its_end(lab, 3)
     [script] = members(lab, 3)
-    os.kill(int(subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(script)])), signal.SIGKILL)
+    os.kill(child_of(script), signal.SIGKILL)
     eventually(lambda: "panic: staged" in log())
     await_spare(lab.folder, 1)
 
@@ -44,14 +67,14 @@ def test_any_other_crash_of_a_member_is_shown(lab):
 @pytest.mark.parametrize("loses_its_disk", [False, True])
 def test_a_removal_that_was_broken_off_halfway_is_finished_and_not_undone(lab, loses_its_disk):
     await_spare(lab.folder, 1)
-    member = etcd.member_id(*members(lab, 3))
     if loses_its_disk:
+        member = etcd.member_id(*members(lab, 3))
         lab.server(3, "kill")
         lab.server(3, "wipe")
-    etcd.remove_member(member, *members(lab, 1))
-    if loses_its_disk:
+        etcd.remove_member(member, *members(lab, 1))
         said = ahead("server", "--config", lab.folder / "server-3/server.toml", status=None)
     else:
+        remove_idle_member(lab, 3, *members(lab, 3))
         eventually(lambda: "has been removed" in lab.logs()["server-3"])
         said = lab.logs()["server-3"]
     assert "has been removed" in said and "joins as a new member" not in said

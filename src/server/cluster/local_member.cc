@@ -7,7 +7,6 @@
 #include "base/clock.h"
 #include "base/durable.h"
 #include "base/log.h"
-#include "server/cluster/etcd/output.h"
 #include "server/cluster/reconfiguration.h"
 #include "server/log/disk_room.h"
 
@@ -24,7 +23,7 @@ constexpr auto kHandOverAgainAfter = 60s;
 constexpr int kFailuresToRebuild = 2;
 constexpr int kSilencesToRestart = 20;
 constexpr auto kFirstStartWithin = 8s;
-constexpr auto kExplainCrashWithin = 30s;
+constexpr auto kEtcdLooksUpNamesFor = 30s;
 constexpr int kMostDoublings = 10;
 constexpr int64_t kDefragmentAbove = 256 * kMiB;
 constexpr char kLeftBehind[] = "its disk is from before the cluster was founded again";
@@ -32,6 +31,8 @@ constexpr char kLeftBehind[] = "its disk is from before the cluster was founded 
 bool exists(const std::string& path) { return ::access(path.c_str(), F_OK) == 0; }
 
 std::string name_of(ServerId id) { return concat("server-", id); }
+
+bool is_named(const Member& member) { return !is_numeric(etcd_peer_address(member.address)); }
 
 // An older server could not log it.
 FoundingId new_founding_id(const PeerView& view) {
@@ -52,16 +53,33 @@ Status LocalMember::check_etcd(const std::stop_token& stop) {
   return {};
 }
 
+// One that is down cannot be asked, and must not keep the server from starting.
+Status LocalMember::check_outside_etcd(const std::stop_token& stop) {
+  for (bool has_answered = false; !has_answered && rest(stop, 20ms);) {
+    Error silence;
+    for (const std::string& address : context_.config.etcd) {
+      const auto status = context_.etcd.at(address).status(kCallTimeout);
+      if (!status) silence = status.error();
+      if (!status) continue;
+      has_answered = true;
+      if (const auto release = etcd::Release::parse(status->version());
+          release && release->is_too_old()) {
+        return Error{EINVAL, concat("the etcd at ", address, " is ", release->text(), ": install ",
+                                    etcd::Release::kAccepted)};
+      }
+    }
+    if (!has_answered) say(silence.message);
+  }
+  return {};
+}
+
 Status LocalMember::run(std::stop_token stop, const std::function<void()>& on_checked) {
   if (context_.config.runs_member()) AHEAD_TRY(check_etcd(stop));
   AHEAD_TRY(etcd::Process::check_upgrade(places_.member, release_));
   on_checked();
+  if (!context_.config.runs_member()) AHEAD_TRY(check_outside_etcd(stop));
   AHEAD_TRY(admit(stop));
-  if (context_.config.runs_member()) {
-    Status kept = keep_member(stop);
-    report_crash();
-    return kept;
-  }
+  if (context_.config.runs_member()) return keep_member(stop);
   starting_since_ = Clock::now();
   context_.peers.publish([](Report& self) { self.admitted = true; });
   while (rest(stop, context_.peers.view().self.votes ? 500ms : 20ms)) {
@@ -143,7 +161,6 @@ Status LocalMember::consult_peers(std::stop_token stop) {
 
 Status LocalMember::keep_member(std::stop_token stop) {
   while (!stop.stop_requested() && !was_removed()) {
-    if (Clock::now() > crashed_at_ + kExplainCrashWithin) report_crash();
     AHEAD_TRY(check_founding());
     std::string members;
     for (const Member& member : context_.config.membership().members) {
@@ -184,30 +201,16 @@ Status LocalMember::run_member(const std::string& members, std::stop_token stop)
     log_error("its etcd member cannot start: ", durable.error().message);
     return {};
   }
-  const auto output = etcd::Output::open();
-  AHEAD_TRY(output);
-  etcd::Process::Options options = member_options(members);
-  options.errors = (*output)->descriptor();
-  auto process = start_member(options, stop);
+  auto process = start_member(member_options(members), stop);
   AHEAD_TRY(process);
   Status watched = watch(**process, stop);
   context_.peers.publish([](Report& self) { self.member = 0, self.votes = false; });
   context_.etcd.set_bytes_used(0);
-  process->reset();
-  if (crash_.empty()) crashed_at_ = Clock::now();
-  crash_ += (*output)->finish();
   return watched;
 }
 
 bool LocalMember::was_removed() const {
   return context_.peers.view().membership().was_removed(context_.config.id);
-}
-
-void LocalMember::report_crash() {
-  const std::string trace = std::exchange(crash_, {});
-  if (trace.empty()) return;
-  if (was_removed()) return log_info("its etcd member ended because it was removed");
-  std::ignore = write_all(STDERR_FILENO, trace);
 }
 
 Result<std::string> LocalMember::rejoin() {
@@ -216,7 +219,6 @@ Result<std::string> LocalMember::rejoin() {
   // its vote can show that somebody else has removed the member.
   if (doubt_.empty() ? std::ranges::any_of(view.heard, &Report::votes) : others_work(view)) {
     AHEAD_TRY(finish_own_removal(context_, had_member_ && doubt_.empty()));
-    report_crash();
     if (was_removed()) return Error{ENOENT, "it has been removed"};
   }
   if (!others_work(view)) {
@@ -275,20 +277,25 @@ Result<std::unique_ptr<etcd::Process>> LocalMember::start_member(
   if (founding_ || etcd::Process::has_state(places_.member)) return etcd::Process::start(options);
   auto process = etcd::Process::start(options);
   AHEAD_TRY(process);
+  // It first looks up every member's name, and keeps trying one that has lapsed with its server.
+  const PeerView view = context_.peers.view();
+  const bool has_names = std::ranges::any_of(view.membership().members, is_named);
   while (rest(stop, 10ms) && !(*process)->ending() && !context_.own_member().status(200ms)) {
-    if (is_overdue()) break;
+    if (is_overdue(has_names ? kEtcdLooksUpNamesFor : 0s)) return process;
     if (!etcd::Process::has_snapshot(places_.member)) continue;
     process->reset();
-    return etcd::Process::start(options);
+    process = etcd::Process::start(options);
+    break;
   }
+  starting_since_ = Clock::now();
   return process;
 }
 
 // A member says nothing until it has found a majority, so its silence counts only while the others
 // work. A large one takes long to start, so each try gets twice as long as the last.
-bool LocalMember::is_overdue() {
+bool LocalMember::is_overdue(Clock::duration grace) {
   if (!others_work(context_.peers.view())) starting_since_ = Clock::now();
-  return Clock::now() > starting_since_ + kFirstStartWithin * (1 << overdue_starts_);
+  return Clock::now() > starting_since_ + grace + kFirstStartWithin * (1 << overdue_starts_);
 }
 
 Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
@@ -298,12 +305,17 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
       log_error("its etcd member ", *ending);
       return {};
     }
-    if (Clock::now() > crashed_at_ + kExplainCrashWithin) report_crash();
     // The operator's word must not linger until some later start.
     AHEAD_TRY(remove_tree(in_data(kVouchFile)));
     if (context_.peers.take_left_behind()) {
       doubt_ = kLeftBehind;
       return incarnation_.distrust();
+    }
+    // It goes on voting, which its own removal may need, but is asked nothing more.
+    if (context_.peers.view().self.is_leaving) {
+      context_.peers.publish([](Report& self) { self.member = 0; });
+      starting_since_ = Clock::now();
+      continue;
     }
     if (!silences && is_overdue()) {
       log_error("its etcd member has not started");
@@ -329,7 +341,6 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
     if (!silences) AHEAD_TRY(etcd::Process::note_release(places_.member, release_));
     silences = overdue_starts_ = 0;
     had_member_ = true;
-    report_crash();  // one that has been removed never answers again
     context_.etcd.set_bytes_used(status->db_size_in_use());
     if (!std::exchange(doubt_, {}).empty()) AHEAD_TRY(incarnation_.trust());
     const uint64_t id = status->header().member_id();
@@ -373,13 +384,15 @@ void LocalMember::tend(const etcd::api::StatusResponse& status) {
     std::ignore = context_.own_member().move_leader(sequencer->member, kCallTimeout);
   }
   // etcd's file never shrinks by itself. This stops the member for a moment, so each takes its
-  // turn.
+  // turn. With an older release the file keeps its size, and its free pages are used again.
+  if (!release_.defragments_safely()) return;
   const auto turn = wall_time() / 5s;
   if (status.db_size() > kDefragmentAbove && status.db_size_in_use() < status.db_size() / 8 &&
       turn % view.membership().next_id == view.self.id && others_work(view) &&
       DiskRoom::at(places_.member).for_compaction() > uint64_t(status.db_size_in_use())) {
     log_info("defragmenting its etcd member");
     std::ignore = context_.own_member().defragment(30s);
+    std::ignore = sync_path(places_.member + "/member/snap");  // most releases only rename the copy
   }
 }
 

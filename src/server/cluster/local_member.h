@@ -30,8 +30,9 @@ class LocalMember {
   Status run(std::stop_token stop, const std::function<void()>& on_checked);
 
  private:
-  // Decides whether this disk is to be trusted: by its own signs, or else by what the peers know.
   Status check_etcd(const std::stop_token& stop);
+  Status check_outside_etcd(const std::stop_token& stop);
+  // Decides whether this disk is to be trusted: by its own signs, or else by what the peers know.
   Status admit(std::stop_token stop);
   // Distrusts the disk if the others have turned out to be of another founding.
   Status check_founding();
@@ -40,13 +41,12 @@ class LocalMember {
   // Runs the member until it must be started again.
   Status run_member(const std::string& members, std::stop_token stop);
   bool was_removed() const;
-  void report_crash();
   // Swaps this server's member for a learner. Returns etcd's members, as "name=url,...".
   Result<std::string> rejoin();
   etcd::Process::Options member_options(std::string members) const;
   Result<std::unique_ptr<etcd::Process>> start_member(const etcd::Process::Options& options,
                                                       std::stop_token stop);
-  bool is_overdue();
+  bool is_overdue(Clock::duration grace = {});
   // Returns once the member must be started again.
   Status watch(etcd::Process& process, std::stop_token stop);
   void tend(const etcd::api::StatusResponse& status);
@@ -73,8 +73,6 @@ class LocalMember {
   etcd::Release release_;
   std::string said_;
   bool had_member_ = false;  // see finish_own_removal()
-  std::string crash_;        // the member's trace, until it is known whether it had been removed
-  Clock::time_point crashed_at_;
 };
 
 }  // namespace ahead::server::cluster

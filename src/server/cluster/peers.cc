@@ -17,6 +17,7 @@ constexpr int kTicksToFail = 8;
 // After a partition TCP would back off for minutes, where a new connection works at once.
 constexpr int kTicksToRedial = 8 * kTicksToFail;
 constexpr size_t kServiceThreads = 12;
+constexpr std::chrono::seconds kLeavingLapsesAfter{15};  // whoever was removing it may have died
 
 PeerReply reply_with(uint64_t id, Result<std::string> answer) {
   if (answer) return {.id = id, .body = std::move(*answer)};
@@ -212,6 +213,7 @@ std::shared_ptr<PeerLink> Peers::link(ServerId id) const {
 
 void Peers::tick() {
   std::lock_guard lock(mutex_);
+  if (Clock::now() > told_to_leave_at_ + kLeavingLapsesAfter) self_.is_leaving = false;
   for (auto& [id, peer] : peers_) {
     if (!std::exchange(peer.asked, true)) {
       AskReport ask{.founding_id = self_.founding_id};
@@ -290,7 +292,8 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
         encode(wants_report ? reply_with(call->id, encode(bare)) : reply_with(call->id, refusal)));
   }
   if (wants_report) {
-    const auto& [told, founding] = std::get<AskReport>(call->request);
+    const auto& [told, founding, is_to_leave] = std::get<AskReport>(call->request);
+    if (is_to_leave) told_to_leave_at_ = Clock::now(), self_.is_leaving = true;
     if (told && told->version > self_.membership.version && told->find(self_.id)) {
       if (self_.has_no_past && !config_.guest) enter(founding);
       if (founding == self_.founding_id) adopt(*told);

@@ -113,6 +113,7 @@ class Peers {
   mutable std::mutex mutex_;
   Report self_;
   bool is_left_behind_ = false;
+  Clock::time_point told_to_leave_at_;
   std::map<ServerId, Peer> peers_;
 };
 

@@ -49,6 +49,20 @@ Status await_full_copies(const Context& context, const Membership& staying) {
                "`ahead cluster status` shows none of them copying or behind"};
 }
 
+// A member that has been removed goes on taking requests until it exits, and panics at them. So its
+// server, if that can be told, first stops using it, and offering it to the others.
+void idle_member_of(const Context& context, ServerId id) {
+  for (const auto end = Clock::now() + 3 * kCallTimeout; Clock::now() < end;
+       std::this_thread::sleep_for(20ms)) {
+    const auto report = context.peers.ask(id, AskReport{.is_to_leave = true}, kCallTimeout);
+    if (!report || !report->is_leaving) return;
+    if (report->member == 0) break;
+  }
+  // By then each of the others has either heard that, or takes the server for silent.
+  std::this_thread::sleep_for(
+      std::min<Clock::duration>(context.config.failure_timeout, kCallTimeout));
+}
+
 }  // namespace
 
 std::string etcd_peer_url(const Member& member) {
@@ -92,7 +106,10 @@ Result<Membership> remove_server(const Context& context, std::span<const Context
   }
   // The member goes first, while its server still helps to make the majority that this needs.
   const bool has_members = context.config.runs_member();
-  if (has_members && member) AHEAD_TRY(remove_member_at(context, etcd_peer_url(*member)));
+  if (has_members && member) {
+    idle_member_of(context, id);
+    AHEAD_TRY(remove_member_at(context, etcd_peer_url(*member)));
+  }
   auto membership = change_membership(context, std::bind_front(unseat, id));
   AHEAD_TRY(membership);
   if (has_members) AHEAD_TRY(remove_stray_members(context));

@@ -109,14 +109,12 @@ bool has_file(const std::string& folder, std::string_view ending) {
 
 }  // namespace
 
-// Before 3.4.21 and 3.5.5 a lone voter can lose confirmed writes. Before 3.4.22 a member cannot
-// join while a dead one's name does not resolve, and 3.5 speaks TLS 1.3 only from 3.5.8. Later ones
-// may keep their files otherwise, and we read those.
+// Those after 3.6 may keep their files otherwise, and we read those.
 Result<Release> Process::check_release(const std::string& program, const std::stop_token& stop) {
   const Error silent{EAGAIN, "`" + program + " --version` names no version of etcd"};
   const Fd output(::memfd_create("etcd-version", MFD_CLOEXEC));
   if (!output) return silent;
-  const auto process = spawn({program, "--version"}, output.get(), STDERR_FILENO);
+  const auto process = spawn({program, "--version"}, output.get());
   AHEAD_TRY(process);
   for (const auto end = Clock::now() + 30s; !(*process)->ending();
        std::this_thread::sleep_for(2ms)) {
@@ -124,19 +122,15 @@ Result<Release> Process::check_release(const std::string& program, const std::st
   }
   char text[4 * kKiB] = {};
   std::ignore = ::pread(output.get(), text, sizeof text - 1, 0);
-  Release release;
-  auto& [major, minor, patch] = release;
-  if (std::sscanf(std::strstr(text, "etcd Version") ?: "", "etcd Version: %d.%d.%d", &major, &minor,
-                  &patch) != 3)
-    return silent;
-  const std::string found = concat("'", program, "' is etcd ", major, ".", minor, ".", patch);
-  if (release < Release{3, 4, 22} || (release >= Release{3, 5} && release < Release{3, 5, 8}) ||
-      release >= Release{3, 7}) {
-    return Error{EINVAL, found +
-                             ": install 3.4.22 or a later 3.4, 3.5.8 or a later 3.5, or 3.6, or "
-                             "set cluster.etcd_program"};
+  constexpr std::string_view kLabel = "etcd Version: ";
+  const size_t label = std::string_view(text).find(kLabel);
+  const auto release = Release::parse(label == kLabel.npos ? "" : text + label + kLabel.size());
+  if (!release) return silent;
+  if (release->is_too_old() || *release >= Release{3, 7}) {
+    return Error{EINVAL, concat("'", program, "' is etcd ", release->text(), ": install ",
+                                Release::kAccepted, ", or set cluster.etcd_program")};
   }
-  return release;
+  return *release;
 }
 
 // Earlier ones may leave a promoted learner, or a removed member, in the list that 3.6 goes by.
@@ -144,26 +138,22 @@ Status Process::check_upgrade(const std::string& folder, const Release& release)
   if (release < Release{3, 6} || !has_state(folder)) return {};
   const auto text = read_file(folder + kReleaseEnding);
   if (!text) return text.error().code == ENOENT ? Status{} : text.error();
-  Release last;
-  if (std::sscanf(text->c_str(), "%d.%d.%d", &last.major, &last.minor, &last.patch) == 3 &&
-      last >= Release{3, 5, 26})
-    return {};
+  if (Release::parse(*text) >= Release{3, 5, 26}) return {};
   return Error{EINVAL, concat("its member last ran etcd ", *text,
                               ": run every server with 3.5.26 or a later 3.5 before 3.6")};
 }
 
 Status Process::note_release(const std::string& folder, const Release& release) {
-  const std::string text = concat(release.major, ".", release.minor, ".", release.patch);
+  const std::string text = release.text();
   const auto noted = read_file(folder + kReleaseEnding);
   return noted && *noted == text ? Status{} : replace_file(folder + kReleaseEnding, text);
 }
 
 Result<std::unique_ptr<Process>> Process::start(const Options& options) {
-  return spawn(arguments_for(options), STDOUT_FILENO, options.errors);
+  return spawn(arguments_for(options), STDOUT_FILENO);
 }
 
-Result<std::unique_ptr<Process>> Process::spawn(std::vector<std::string> words, int output,
-                                                int errors) {
+Result<std::unique_ptr<Process>> Process::spawn(std::vector<std::string> words, int output) {
   const auto program = find_program(words.front());
   AHEAD_TRY(program);
   std::vector<std::string> settings = environment();
@@ -181,7 +171,6 @@ Result<std::unique_ptr<Process>> Process::spawn(std::vector<std::string> words, 
     ::prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
     ::sigprocmask(SIG_SETMASK, &none, nullptr);
     ::dup2(output, STDOUT_FILENO);
-    ::dup2(errors, STDERR_FILENO);
     ::close_range(3, ~0u, 0);
     if (::getppid() == parent) ::execve(program->c_str(), argv.data(), envp.data());
     ::_exit(127);

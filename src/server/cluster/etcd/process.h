@@ -11,14 +11,9 @@
 #include <vector>
 
 #include "base/result.h"
+#include "server/cluster/etcd/release.h"
 
 namespace ahead::server::etcd {
-
-struct Release {
-  int major = 0, minor = 0, patch = 0;
-
-  auto operator<=>(const Release&) const = default;
-};
 
 class Process {
  public:
@@ -35,7 +30,6 @@ class Process {
     // These two matter only while `folder` is empty.
     std::string initial_members;  // "name=url,..."
     bool founding = false;
-    int errors = 2;  // its standard error
   };
 
   // EAGAIN if the program has not said, as on a machine that is short of threads. Any other error
@@ -64,8 +58,7 @@ class Process {
  private:
   explicit Process(pid_t pid) : pid_(pid) {}
 
-  static Result<std::unique_ptr<Process>> spawn(std::vector<std::string> words, int output,
-                                                int errors);
+  static Result<std::unique_ptr<Process>> spawn(std::vector<std::string> words, int output);
 
   const pid_t pid_;
   std::optional<std::string> ending_;

@@ -56,11 +56,14 @@ Membership ClusterConfig::membership() const {
   return membership;
 }
 
-Address listening(Address address) {
+bool is_numeric(const Address& address) {
   in_addr ignored;
-  const bool numeric = address.host.find(':') != address.host.npos ||
-                       ::inet_pton(AF_INET, address.host.c_str(), &ignored) == 1;
-  return {numeric ? address.host : "0.0.0.0", address.port};
+  return address.host.find(':') != address.host.npos ||
+         ::inet_pton(AF_INET, address.host.c_str(), &ignored) == 1;
+}
+
+Address listening(Address address) {
+  return {is_numeric(address) ? address.host : "0.0.0.0", address.port};
 }
 
 bool is_peer_address(const std::string& text) {

@@ -23,6 +23,7 @@ inline constexpr char kInAnotherGroup[] = "-";
 
 // What to listen on: the host if it is an IP address, or else every interface.
 Address listening(Address address);
+bool is_numeric(const Address& address);
 
 // A server's etcd member takes the two ports after its peer port.
 bool is_peer_address(const std::string& text);

@@ -71,6 +71,7 @@ struct Report {
   bool has_full_volume = false;    // some other volume of its group lies on a nearly full disk
   bool has_spent_reserve = false;  // see Log::has_spent_reserve()
   bool has_hung_disk = false;      // no probe has finished for some seconds
+  bool is_leaving = false;         // see AskReport::is_to_leave
 
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
@@ -88,7 +89,7 @@ struct Report {
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
   AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps, founding_id, has_no_past, opened_at,
                      store_foundings, copying_from, has_full_volume, has_spent_reserve,
-                     has_hung_disk)
+                     has_hung_disk, is_leaving)
 };
 
 struct Nothing {
@@ -101,9 +102,11 @@ struct AskReport {
   // all the peers that are named there may have been replaced.
   std::optional<Membership> membership;
   FoundingId founding_id{};  // of that
+  // The server is about to be removed, so for a while it is to let nobody use its etcd member.
+  bool is_to_leave = false;
 
   AHEAD_FIELDS()
-  AHEAD_ADDED_FIELDS(membership, founding_id)
+  AHEAD_ADDED_FIELDS(membership, founding_id, is_to_leave)
 };
 
 // Only the sequencer answers, once it has confirmed that it is one: no server had applied more than
