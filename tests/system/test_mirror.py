@@ -108,7 +108,8 @@ def test_a_source_that_looks_unmounted_changes_nothing_unasked(lab, loss, count)
     assert local(PICTURE, copy).output == local(PICTURE, source).output
 
 
-def test_a_small_mount_that_is_missing_changes_nothing_unasked(lab):
+def test_a_small_mount_that_is_missing_changes_nothing_unasked(lab, monkeypatch):
+    monkeypatch.setenv("HOME", str(lab.scratch))
     source, copy = lab.scratch / "tree", lab.client("client").mount / "tree"
     local(f"mkdir -p tree/ip disk/rtl; echo only >disk/rtl/f; cd tree; {BALLAST}", lab.scratch)
     words = f"import {source} {copy} --mirror"
@@ -116,6 +117,24 @@ def test_a_small_mount_that_is_missing_changes_nothing_unasked(lab):
     local(mounted, lab.scratch)
     assert "tree/ip is empty, as if it were not mounted" in ahead(words, status=1).errors
     assert "copied 0 B; deleted 0 entries" in local(mounted, lab.scratch).output
+
+
+@pytest.mark.parametrize("loss", ["rmdir a/ip", "rm -r a", "rmdir a/ip; mkdir a/ip", "touch a/ip/not-mounted"])
+def test_nor_does_one_whose_mount_point_has_changed_or_gone(lab, monkeypatch, loss):
+    monkeypatch.setenv("HOME", str(lab.scratch))
+    source, copy = lab.scratch / "tree", lab.client("client").mount / "tree"
+    local(f"mkdir -p tree/a/ip disk/rtl; echo only >disk/rtl/f; cd tree; {BALLAST}", lab.scratch)
+    words = f"import {source} {copy} --mirror"
+    local(f"{OWN_MOUNTS} sh -ec 'mount --bind disk tree/a/ip; {BIN}/ahead {words}'", lab.scratch)
+    local(loss, source)
+    ahead(f"{words} --dry-run --max-delete 4")
+    for _ in range(2):
+        assert "mounted" in ahead(words, status=1).errors
+    assert (copy / "a/ip/rtl/f").read_text() == "only\n"
+    ahead(f"{words} --max-delete 4")
+    for change in "mkdir -p a/ip; touch a/ip/{1,2}", "rm a/ip/1":
+        local(change, source), ahead(words)
+    assert names_in(copy) == names_in(source)
 
 
 def test_an_emptied_folder_is_mirrored_unasked(trees):

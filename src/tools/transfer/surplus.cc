@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "tools/transfer/staging.h"
+#include "wire/local/mount_table.h"
 
 namespace ahead::tools {
 namespace {
@@ -96,7 +97,8 @@ Result<uint64_t> Surplus::add_branch(const TreeEntry& folder, const TreeEntry& e
   return going;
 }
 
-Status Surplus::check_amount(std::optional<uint64_t> allowed) const {
+Status Surplus::check_amount(std::optional<uint64_t> allowed,
+                             const std::set<std::string>& unmounted) const {
   const auto refusal = [this](const std::string& why) {
     return Error{ECANCELED,
                  concat("nothing was changed, since ", why, ". --dry-run --max-delete ", entries_,
@@ -111,8 +113,18 @@ Status Surplus::check_amount(std::optional<uint64_t> allowed) const {
     return refusal(concat("the source lacks ", part.surplus, " of the ", part.entries,
                           " entries of ", part.top, ", as if it were wrong or not mounted"));
   }
-  if (emptied_folder_.empty()) return {};
-  return refusal("the source of " + emptied_folder_ + " is empty, as if it were not mounted");
+  if (!emptied_folder_.empty())
+    return refusal("the source of " + emptied_folder_ + " is empty, as if it were not mounted");
+  for (const std::string& point : unmounted) {
+    const auto goes_from_it = [&](const Node& node) {
+      return !node.stays && is_within(node.entry.path, point);
+    };
+    for (const auto& [path, branch] : branches_) {
+      if (std::ranges::any_of(branch, goes_from_it))
+        return refusal("the source of " + point + " was mounted at the last run, and is not now");
+    }
+  }
+  return {};
 }
 
 Status Surplus::look_again() {

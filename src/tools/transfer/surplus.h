@@ -21,7 +21,9 @@ class Surplus {
   Status compare(const TreeEntry& original, const TreeEntry& folder, const TreeEntries& wanted,
                  const TreeEntries& present);
   // Fails if there is more than the user has allowed or, if they have not said, suspiciously much.
-  Status check_amount(std::optional<uint64_t> allowed) const;
+  // Anything is too much in the copy of a file system that is `unmounted`.
+  Status check_amount(std::optional<uint64_t> allowed,
+                      const std::set<std::string>& unmounted) const;
   uint64_t entries() const { return entries_; }
   // Copying can take hours, and the share removes by inode, wherever a folder is by then. So this
   // finds each folder that is to lose something by its path again, and fails if one is not there.

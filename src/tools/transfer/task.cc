@@ -1,5 +1,7 @@
 #include "tools/transfer/task.h"
 
+#include "tools/transfer/source_mounts.h"
+
 namespace ahead::tools {
 
 Status list_both(Tree& from, Tree& to, const std::vector<Pair>& group, const VisitBoth& visit) {
@@ -32,6 +34,7 @@ Result<Amount> measure(Task& task) {
   std::deque<Pair> folders = {{task.tops.source, task.tops.copy, !task.options.mirror}};
   const auto visit = [&](const Pair& folder, const Result<TreeEntries>& wanted,
                          const Result<TreeEntries>& present) -> Status {
+    task.has_unlisted_folders |= !wanted || !present;
     if (!wanted || !present) return {};
     auto copies = by_name(*present);
     for (const TreeEntry& entry : *wanted) {
@@ -49,6 +52,17 @@ Result<Amount> measure(Task& task) {
   task.progress.begin("counting", {});
   while (!folders.empty()) AHEAD_TRY(list_both(task.from, task.to, take_group(folders), visit));
   return task.progress.end();
+}
+
+Status check_surplus(Task& task) {
+  const auto mounts = SourceMounts::find(task.tops.source.path, task.tops.copy.path);
+  AHEAD_TRY(mounts);
+  AHEAD_TRY(task.surplus.check_amount(task.options.max_delete, mounts->missing()));
+  // What could not be counted may be the copy of a missing one.
+  if (task.options.dry_run || (task.has_unlisted_folders && !mounts->missing().empty())) return {};
+  if (const Status noted = mounts->remember(); !noted)
+    task.progress.warn("The next run cannot tell if a mount is missing: " + noted.error().message);
+  return {};
 }
 
 }  // namespace ahead::tools

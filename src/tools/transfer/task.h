@@ -47,9 +47,12 @@ struct Task {
   const Pair tops;
   Surplus surplus;
   Progress progress;
+  bool has_unlisted_folders = false;  // after measure()
 };
 
 // Also finds a mirror's surplus. It leaves errors to the pass that follows, if that will meet them.
 Result<Amount> measure(Task& task);
+// After that, fails if a mirror would delete more than it may.
+Status check_surplus(Task& task);
 
 }  // namespace ahead::tools

@@ -564,7 +564,7 @@ Result<TransferReport> transfer(Tree& from, Tree& to, const TransferOptions& opt
   Progress& progress = task.progress;
   const Result<Amount> total = measure(task);
   AHEAD_TRY(total);
-  if (!options.verify_only) AHEAD_TRY(task.surplus.check_amount(options.max_delete));
+  if (options.mirror && !options.verify_only) AHEAD_TRY(check_surplus(task));
   const auto run = [&](const char* phase, const TransferOptions& how) -> Result<TransferReport> {
     progress.begin(phase, *total);
     Pass pass(task, how);
