@@ -35,3 +35,6 @@ A cycle that leaves one job and comes back twice is not reported, since a superv
 `test_a_deadlock_that_is_not_reported_lasts_until_one_of_its_processes_is_ended` shows that, for such a cycle and for a ring of fourteen processes with no job at all.
 
 A second reading checked this proof. Linux would find this short cycle, so the likeness is in what is promised and in the outcome, and not in which cycles are missed.
+
+That is no proof that it cannot be found, so it is a known bug again, and `test_so_is_one_that_leads_through_a_job_twice` has replaced that test. `/proc/locks` names those who block,
+so a supervisor might learn there that an outsider leads back to it. That has not been tried.

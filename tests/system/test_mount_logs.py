@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from outsider_rig import python
-from test_mount_syncfs import KERNEL
+from test_mount_syncfs import KERNEL, pretend_old_kernel
 
 needs_direct_mappings = pytest.mark.skipif(KERNEL < (6, 6), reason="the kernel keeps an append at the end that it knows, as for NFS")
 
@@ -32,6 +32,27 @@ def test_a_follower_on_a_shared_host_reads_what_the_log_holds_while_two_clients_
     there = lab.client("there", "2ms", user="0:0")
     there.plain(": >log; chmod 777 . log")
     follow_while_both_append(lab, lab.shared_host("here", "4ms"), there, mode)
+
+
+@pytest.mark.known_bug("tclient6", controls=["new"])
+@pytest.mark.parametrize("kernel", ["old", pytest.param("new", marks=needs_direct_mappings)])
+def test_an_append_is_not_shown_in_the_place_of_a_colleagues(lab, kernel):
+    """A mapping stands in for a read that is under way. The daemon mends the page within a second, so there are many rounds."""
+    there = lab.client("there")
+    if kernel == "old":
+        pretend_old_kernel(lab)
+    assert lab.client("here").plain(python(f"""import mmap, os
+for name in map(str, range(20)):
+    log = open(name, "a+b", 0)
+    log.write(b"12"), os.fsync(log)
+    page = mmap.mmap(log.fileno(), 2, prot=mmap.PROT_READ)
+    log.truncate(1), page[0]
+    with open("{there.mount}/" + name, "ab") as colleagues: colleagues.write(b"T")
+    log.write(b"H")
+    seen = page[1:]
+    os.fsync(log)
+    assert open(name).read() == "1TH"
+    if seen == b"H": print(name)""")).output == ""
 
 
 def follow_while_both_append(lab, here, there, mode):

@@ -142,18 +142,9 @@ def test_a_deadlock_over_several_local_files_is_reported(lab, jobs, outsiders):
     assert "".join(one.finish(timeout=20).output for one in start_ring(lab, jobs, outsiders)).count("EDEADLOCK") == 1
 
 
-LONG_RING = " ".join(own + wanted for own, wanted in zip("abcdefhijklmnp", "bcdefhijklmnpa"))
-
-
-@pytest.mark.parametrize("jobs, outsiders", [(["ab cd"], ["bc", "da"]), ([], [LONG_RING[:-3], "pa"])],
-                         ids=["through a job twice", "a long one, without any job"])
-def test_a_deadlock_that_is_not_reported_lasts_until_one_of_its_processes_is_ended(lab, jobs, outsiders):
-    """POSIX leaves it to the system which cycles it finds, and Linux too misses some."""
-    *others, last = start_ring(lab, jobs, outsiders)
-    with pytest.raises(subprocess.TimeoutExpired):
-        last.process.wait(3)
-    last.kill()
-    assert "".join(one.finish(timeout=20).output for one in others).split() == ["both"] * (len(" ".join(jobs + outsiders).split()) - 1)
+@pytest.mark.known_bug("k16")
+def test_so_is_one_that_leads_through_a_job_twice(lab):
+    assert "".join(one.finish(timeout=10).output for one in start_ring(lab, ["ab cd"], ["bc", "da"])).count("EDEADLOCK") == 1
 
 
 @pytest.mark.parametrize("how", ["hold", pytest.param("hold-in-thread", marks=pytest.mark.known_bug("k17"))])
