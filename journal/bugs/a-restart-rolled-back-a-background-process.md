@@ -12,6 +12,10 @@ after a restart, even if none was killed. A hold is also taken whenever the job 
 
 **Fix.** None yet. Let living processes take their holds again before the fence is lifted, and blame only those that have died.
 
+**A try that failed.** The fence stayed for up to 5 s, until each process with unsaved changes had the new daemon's ticket, and nobody went back if all had.
+The test's process has a relay, which needs a hold too, and the try had no word of that. The note that the relay sends after it has
+taken one could serve. By reading, `wait_until_committed` renews no hold either, so a process in `fsync` must be made to.
+
 **Test.** `tests/system/test_bystanders_at_a_restart.py`.
 
 **Wrong guesses.** That an earlier process of 400 MiB would have taken a hold. That job was not rolled back.

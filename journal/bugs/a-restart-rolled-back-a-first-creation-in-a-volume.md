@@ -9,7 +9,9 @@ saved. The process was rolled back, and `--explain` said "was refused: Invalid a
 **Cause.** By reading: the file's number is of the old daemon's lease, whose signature the new one lacks (`Router::submit_to`). `find_blame` expects
 that refusal, and has the process try again with a new number.
 
-**Fix.** None yet. Give the job its leases' signatures, to hand to the next daemon when it rejoins.
+**Fix.** None yet. The job could hand its leases' signatures to the next daemon, but by reading that alone does harm. `NumberLeases::adopt` ties a lease to the session that
+first showed it, and another session that shows it is refused for good in that volume. Showing it only after `EINVAL` still races with the old
+daemon's last batches. So the sequencer must first learn to take an earlier daemon's lease without that refusal.
 
 **Test.** `test_a_restart_of_the_daemon_rolls_back_no_job_that_makes_its_first_file_in_a_volume` in `tests/system/test_numbers_in_later_volumes.py`.
 

@@ -20,6 +20,10 @@ machine that has not heard of the step is restamped if its volume's server has, 
 **Still open.** If neither has heard, the edit keeps the old time. Only the root volume knows of the step, so every write to another volume would
 have to ask it, and fail while it is down.
 
+Spreading a forward step over time was weighed, and not built. At a twentieth of a second each second, a step of ten minutes leaves all times wrong for over three hours.
+A server that is cut off from the root volume still falls behind, by 3 s a minute, and a failover to a server whose clock has stepped brings the whole step at once.
+What is left to try is the other order: the root volume uses a step only once every volume's sequencer has taken it, which needs a new message.
+
 Waiting for the root volume at the start would keep every group from starting while the first is down. Keeping the
 offset on disk is wrong when a reboot has changed the clock, which is when it matters.
 
