@@ -10,6 +10,8 @@ original waits for such output. That fix brought this bug.
 
 **Fix.** None yet.
 
+**Rejected on paper.** Holding up only the removal of files that the job has read: the copy may have come through `ssh` or a plain program.
+
 **Cost.** None.
 
 **Test.** `test_a_full_output_does_not_stop_one_whose_news_of_it_was_undone`, with a removal.

@@ -12,4 +12,7 @@ that another writer had filled. 0.3.0 does not have this bug.
 
 **Fix.** None yet. Make output a guess unless it surely fits, so that its writer goes back and gets the kernel's error.
 
+**Rejected on paper.** A smaller figure for the room only moves the limit: a pseudo-terminal does not tell what it holds. A guess needs more than
+a flag, since a terminal cannot refuse a write whole, as a pipe can. The writer would have to keep its checkpoint until the backlog has left.
+
 **Test.** `test_a_script_that_ignores_failed_output_outlasts_a_terminal_that_stalls_and_is_closed`.

@@ -17,3 +17,6 @@ screen is made raw, and what the new terminal cannot take at once is left to the
 mode. So a zero byte in that line, or a quoted Ctrl-D at its end, is taken for Ctrl-D.
 
 **Test.** `test_keys_that_were_typed_ahead_are_edited_only_once`, `test_a_paste_that_is_longer_than_the_terminals_buffer_arrives_whole_with_its_end`.
+
+**Elsewhere.** Two of 80 pasted lines were once missing. That did not recur in 80 pastes on the earlier programs, of which 39 lost their Ctrl-D,
+nor in 209 after this fix, of which none did. The pastes came in pieces of 37 to 8,000 bytes while `ahead shell` started. Its cause is unknown.
