@@ -2,8 +2,11 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <filesystem>
+#include <fstream>
 #include <thread>
 
+#include "base/log.h"
 #include "fs/blocks.h"
 #include "hostile/lab.h"
 
@@ -39,6 +42,21 @@ int copy_and_empty(RawClient& user, Ino original, bool punches) {
     steps.emplace_back(Mutation{.verb = Verb::resize, .ino = copy});
   }
   return user.run(steps);
+}
+
+// How long the sequencer's thread has run, which a busy machine does not lengthen.
+std::chrono::nanoseconds sequencers_time(const Lab& lab) {
+  uint64_t pid = 0, nanoseconds = 0;
+  std::ifstream(lab.folder() + "/server-1/pid") >> pid;
+  for (const auto& thread : std::filesystem::directory_iterator(concat("/proc/", pid, "/task"))) {
+    std::string name;
+    uint64_t own = 0;
+    std::ifstream(thread.path() / "comm") >> name;
+    std::ifstream(thread.path() / "schedstat") >> own;
+    if (name == "sequencer") nanoseconds += own;
+  }
+  EXPECT_GT(nanoseconds, 0u);
+  return std::chrono::nanoseconds(nanoseconds);
 }
 
 // Eve copies her file of 4 GiB and empties each copy. Except in the control, she first punches a
@@ -79,12 +97,12 @@ TEST_P(HolesOfOthers, CountingThemStallsNobodyElse) {
     is_over = true;
   });
   std::chrono::duration<double> taken{};
-  while (!is_over && taken < 4s) {
-    const auto asked = Clock::now();
+  while (!is_over && taken < 2s) {
+    const auto asked = sequencers_time(lab);
     EXPECT_EQ(ann->run({mark_block(anns, 0)}), 0);
-    taken = Clock::now() - asked;
+    taken = sequencers_time(lab) - asked;
   }
-  EXPECT_LT(taken.count(), 4);
+  EXPECT_LT(taken.count(), 2);
   threads.pop_back();
 }
 

@@ -3,11 +3,18 @@ import os
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from harness import PYTHON, ROOT
 from test_job_socket import host, local_protocol_version  # noqa: F401
 from test_shared_host import ALICE, EVE, Login
+
+
+def keepers_seconds(host):
+    """How long the exit keeper has run. The crowd keeps it busy, so this is a clock that slows down with the machine."""
+    keeper = int(subprocess.check_output(["pgrep", "-P", str(host.pid), "-x", "ahead-exits"]))
+    return int(Path(f"/proc/{keeper}/schedstat").read_text().split()[0]) / 1e9
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
@@ -21,6 +28,8 @@ def test_one_users_dying_processes_hold_up_no_other_users_job(host, dying):  # n
                                    stdin=subprocess.PIPE)
     assert crowd.read_line() == "ready\n"
     time.sleep(3)
-    seconds = Login(host, ALICE).run("true").seconds
+    before = keepers_seconds(host)
+    Login(host, ALICE).run("true")
+    seconds = keepers_seconds(host) - before
     crowd.finish()
     assert seconds < 4
