@@ -11,9 +11,9 @@ from test_job_socket import host, local_protocol_version  # noqa: F401
 from test_shared_host import ALICE, EVE, Login
 
 
-def keepers_seconds(host):
+def keepers_seconds(client):
     """How long the exit keeper has run. The crowd keeps it busy, so this is a clock that slows down with the machine."""
-    keeper = int(subprocess.check_output(["pgrep", "-P", str(host.pid), "-x", "ahead-exits"]))
+    keeper = int(subprocess.check_output(["pgrep", "-P", str(client.pid), "-x", "ahead-exits"]))
     return int(Path(f"/proc/{keeper}/schedstat").read_text().split()[0]) / 1e9
 
 
