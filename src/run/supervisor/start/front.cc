@@ -174,6 +174,8 @@ std::optional<int> await_status(const Fd& supervisor, Signals& signals, GroupWit
       int passed;
       const long got = receive_with_descriptor(
           supervisor.get(), {reinterpret_cast<char*>(&said), sizeof said}, passed, 0);
+      // It has closed its end with something of ours unread. What it said before that follows.
+      if (got == -ECONNRESET) continue;
       if (got == sizeof said.status) return said.status;
       if (got == sizeof said.folder) {
         enter_in_background(said.folder);
