@@ -26,15 +26,11 @@ def test_a_long_symlink_may_be_followed_by_a_long_path(lab, flags):
         """), *flags).output == "found\n"
 
 
-@pytest.mark.known_bug("stress8", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("header", [pytest.param("header", id="rolled_back"), pytest.param("calm", id="control")])
 def test_a_new_process_does_not_get_the_id_of_a_living_thread(lab, header):
-    """P1, P26: a thread keeps its id through a rollback, and Linux never gives one id to two living tasks.
-
-    Once pids have wrapped round, a child of fork gets an id that a rolled-back thread of its parent still goes by. A recursive
-    or error-checking mutex in shared memory knows its owner by that id. A new thread's id is checked against those that are
-    kept, and a new process's only against other processes'."""
+    """P1, P26: a thread keeps its id through a rollback, and Linux never gives one id to two living tasks. A recursive or
+    error-checking mutex in shared memory knows its owner by that id. Nor is a pid ever above `pid_max`."""
     if int(open("/proc/sys/kernel/pid_max").read()) > 1 << 16:
         pytest.skip("pids take too long to wrap round")
     (lab.scratch / "ids.c").write_text(r"""
@@ -69,8 +65,6 @@ def test_a_new_process_does_not_get_the_id_of_a_living_thread(lab, header):
     stale = Stale(lab, f"exec {lab.scratch}/ids {header}")
     stale.office.link("--heal")
     job = stale.job.finish(None, timeout=110)
-    if job.status == -11:  # SIGSEGV, and nothing else
-        pytest.xfail("known bug wrap1")
     assert (job.status, job.output) == (0, ""), job.errors
 
 

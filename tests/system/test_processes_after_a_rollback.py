@@ -22,14 +22,10 @@ for one in [subprocess.Popen(["sh", "-c", "read v <header; exec wc -l"], stdin=f
     assert job.output == "100000\n" * 3, job.errors
 
 
-@pytest.mark.known_bug("procs17", controls=["control"])
 @pytest.mark.parametrize("way", ["job", "control"])
 def test_opening_dev_stdout_gives_a_pipe_flags_of_its_own(lab, way):
     """P1, P27. Every Go program that opens `/dev/stdout`, `/dev/stdin` or `/dev/fd/N` sets O_NONBLOCK on what it has opened,
-    which on Linux concerns nobody else. In a job the whole pipe stays so, and the next command of `{ tool -o /dev/stdout; cat
-    big; } | reader` fails with EAGAIN, its output cut short. It takes no fault and no guess.
-
-    is_as_good_as_new() in open.cc answers such an open with a duplicate."""
+    which on Linux concerns nobody else."""
     office = lab.client("office")
     reopen = guessing_python(lab, 'os.set_blocking(os.open("/dev/stdout", os.O_WRONLY), False)')
     script = f"""{{ ({reopen}); echo; head -c 3000000 /dev/zero; }} | {{ read; sleep 2; wc -c; }}"""
@@ -133,14 +129,10 @@ print(len(list(iter(lambda: signal.sigtimedwait([number], 0), None))))"""))
     assert int(job.output) <= 1
 
 
-@pytest.mark.known_bug("procs10", controls=["control"])
 @GUESSES
 def test_outsiders_reach_the_group_that_a_process_makes_after_a_rollback(lab, guess):
-    """P26. A server reads its configuration, calls `setsid` and writes its pid. If that read was a wrong guess, `kill -- -PID`
-    gives ESRCH ever after, from outside and from a plain program in the job, so the server and its workers cannot be stopped
-    that way.
-
-    The kernel's group has the number of the later real pid, and the relay at the first pid is in none of that number."""
+    """P26. A server reads its configuration, calls `setsid` and writes its pid. If that read was a wrong guess, the kernel's
+    group has the number of the later real pid."""
     stale = Stale(lab, guessing_python(lab, f"""def serve():
     {"is_fresh()" if guess == "wrong" else "pass"}
     os.setsid(), print(os.getpgid(0), flush=True), time.sleep(10)
@@ -150,15 +142,10 @@ pause(), print(wait(fork(serve)))"""))
     assert (killed.errors, stale.job.finish().output) == ("", "-15\n")
 
 
-@pytest.mark.known_bug("procs19", controls=["control"])
 @pytest.mark.parametrize("program", ["setpriv", "env"], ids=["plain", "control"])
 def test_a_signal_to_a_group_reaches_the_children_of_a_plain_program(lab, program):
     """P27, P30. A test runner starts each test in a session, and at its timeout kills the group. If the test runs under a plain
-    program (`valgrind`, `strace`, `sudo`), that one's children are missed, and go on to change the share. So they are by
-    `timeout` within `tmux` or `script`.
-
-    The plain program gets a session and a group of its own, and relay_signals() passes a signal from `kill` to that one
-    process."""
+    program (`valgrind`, `strace`, `sudo`), that one has a session and a group of its own."""
     office = lab.client("office")
     office.run(
         guessing_python(
@@ -171,12 +158,9 @@ test.stdout.readline(), os.killpg(test.pid, signal.SIGKILL), test.wait(), time.s
     assert office.plain("ls").output == ""
 
 
-@pytest.mark.known_bug("procs11", controls=["control"])
 @GUESSES
 def test_what_an_outsider_has_set_for_a_process_outlasts_a_rollback(lab, guess):
-    """P26. `renice`, `prlimit` and `taskset` succeed on a process that has an open guess. Its rollback takes all three back for
-    good, though the outsider has seen them hold. They reach only the real process, and Rollback does not carry them over to the
-    checkpoint."""
+    """P26. `renice`, `prlimit` and `taskset` reach only the real process, and not its checkpoint."""
     def change(_):
         pid = int((lab.scratch / "pid").read_text())
         local(f"renice -n 19 -p {pid}; prlimit --pid {pid} --cpu=999; taskset -pc {min(os.sched_getaffinity(0))} {pid}")
@@ -265,14 +249,11 @@ print(call(209, context.value, 1, (ctypes.c_void_p * 1)(ctypes.addressof(request
     assert job.output == "1 True\n"
 
 
-@pytest.mark.known_bug("procs9", controls=["control"])
 @pytest.mark.parametrize("number, guess", [(signal.SIGTSTP, "wrong"), (signal.SIGSTOP, "wrong"), (signal.SIGTSTP, "control")],
                          ids=["SIGTSTP", "SIGSTOP", "control"])
 def test_a_process_that_has_been_continued_does_not_stop_again_at_a_rollback(lab, number, guess):
-    """P15, P25. A process group is stopped, as by Ctrl-Z, and its process is then continued by its pid. A later rollback stops
-    it again, for good.
-
-    The stop has reached its checkpoint too, and the SIGCONT has not (Checkpoints::resume())."""
+    """P15, P25. A process group is stopped, as by Ctrl-Z, and its process is then continued by its pid. The stop has reached
+    its checkpoint too, and the SIGCONT has not."""
     def stop_and_continue(_):
         pid = int((lab.scratch / "pid").read_text())
         os.killpg(pid, number), time.sleep(0.3), os.kill(pid, signal.SIGCONT), time.sleep(0.3)
@@ -293,3 +274,21 @@ time.sleep(0.3), pause(), os.write(go, b"x"), signal.alarm(20), print(wait(child
         meanwhile=stop_and_continue,
     )
     assert job.output == "0\n"
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("target", ["group", "leader"])
+def test_a_signal_to_a_group_made_after_a_rollback_reaches_its_workers_and_one_to_its_leader_does_not(lab, target, number):
+    """P26."""
+    stale = Stale(lab, guessing_python(lab, f"""gate, go = os.pipe()
+def work():
+    os.close(go), os.read(gate, 1) and print("lives", flush=True)
+def serve():
+    is_fresh(), os.setsid(), fork(work), print(os.getpgid(0), flush=True), signal.pause()
+pause()
+ended, alive = os.pipe()
+print(wait(fork(serve)), flush=True), os.close(alive)
+{'os.write(go, b"x"), ' * (target == "leader")}os.read(ended, 1)"""))
+    stale.office.link("--heal")
+    (os.killpg if target == "group" else os.kill)(int(stale.job.read_line()), number)
+    assert stale.job.finish().output == f"-{int(number)}\n" + "lives\n" * (target == "leader")

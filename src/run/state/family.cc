@@ -120,15 +120,38 @@ void Processes::fork_failed(Process& child) {
   exit(child, 0);
 }
 
+bool Processes::finish_birth(Process& child) {
+  child.being_born = false;
+  const bool was_made = child.pid || child.real_pid;
+  name(child);
+  const bool goes = !was_made || (child.real_pid && is_misnamed(child));
+  if (!goes) return true;
+  if (child.real_pid) sys(SYS_kill, child.real_pid, SIGKILL);
+  end_vfork(child);
+  fork_failed(child);
+  return false;
+}
+
+void Processes::keep_thread_id(const Process& process, pid_t id) {
+  ThreadId& kept = job().heap.make<ThreadId>();
+  kept.process = &process;
+  kept.id = id;
+  thread_ids_.push(kept);
+}
+
+bool Processes::is_in_use(pid_t id) const {
+  for (const ThreadId& kept : thread_ids_) {
+    if (kept.id == id) return true;
+  }
+  return find(id);
+}
+
 // A parent that is killed in the middle of a fork cannot say how that went. But the kernel has
 // written the child's pid if it has made one.
 void Processes::finish_births(Process& parent) {
   for (const State state : {State::running, State::exited, State::reaped}) {
     for (Process& child : list_for(parent, state)) {
-      if (!std::exchange(child.being_born, false)) continue;
-      const bool was_made = child.pid || child.real_pid;
-      name(child);
-      if (!was_made) end_vfork(child), fork_failed(child);
+      if (child.being_born) finish_birth(child);
     }
   }
 }
@@ -153,7 +176,7 @@ void Processes::name(Process& newborn) {
   drop_newborn(newborn);
   // The kernel may have reused the pid of a process that lives on under another real one.
   pid_t pid = newborn.real_pid ? newborn.real_pid : kPidLimit;
-  while (find(pid)) pid = pid < kPidLimit ? pid + kPidLimit : pid + 1;
+  while (is_in_use(pid)) pid = pid < kPidLimit ? pid + kPidLimit : pid + 1;
   newborn.pid = pid;
   by_pid_.add(pid, newborn);
   if (newborn.real_pid) by_real_pid_.add(newborn.real_pid, newborn);
@@ -162,6 +185,11 @@ void Processes::name(Process& newborn) {
 void Processes::set_real_pid(Process& process, pid_t real_pid) {
   name(process);
   if (process.real_pid) by_real_pid_.remove(process);
+  for (ThreadId& kept : thread_ids_) {
+    if (kept.process != &process) continue;
+    thread_ids_.remove(kept);
+    job().heap.destroy(kept);
+  }
   process.real_pid = real_pid;
   if (real_pid) by_real_pid_.add(real_pid, process);
   if (real_pid) resumed_.add(process.pid, real_pid);

@@ -71,6 +71,14 @@ class Processes {
   // it.
   void name(Process& newborn) REQUIRES_JOB_LOCK;
   void set_real_pid(Process& process, pid_t real_pid) REQUIRES_JOB_LOCK;
+  // A thread goes by an id that the kernel has taken back, until its process ends or is resumed.
+  void keep_thread_id(const Process& process, pid_t id) REQUIRES_JOB_LOCK;
+  // The kernel has given a forked child a pid that the job still uses. It never runs the program.
+  static bool is_misnamed(const Process& child) {
+    return child.pid >= kPidLimit && child.is_forked;
+  }
+  // Its parent has returned from clone, or died. False if the child has had to go.
+  bool finish_birth(Process& child) REQUIRES_JOB_LOCK;
   // The launcher of a plain program takes the place of its real process, which becomes its relay.
   void leave_job(Process& process, pid_t launcher) REQUIRES_JOB_LOCK;
   // The process for which this real one is the relay, or null.
@@ -138,6 +146,13 @@ class Processes {
     Process* process;
   };
 
+  struct ThreadId {
+    Link<ThreadId> link;
+    const Process* process;
+    pid_t id;
+  };
+
+  bool is_in_use(pid_t id) const REQUIRES_JOB_LOCK;
   Birth& record_birth(Process* actor) REQUIRES_JOB_LOCK;
   void enter_state(Process& process, Process::State state);
   void hang_up_if_orphaned(pid_t group) REQUIRES_JOB_LOCK;
@@ -147,6 +162,7 @@ class Processes {
   IdPairs resumed_;  // the kernel may still give these, as the maker of a socket
   std::atomic<bool> was_run_[2039];
   List<Newborn> newborns_;
+  List<ThreadId> thread_ids_;
   uint32_t count_;
   Table<Process, &Process::by_pid> by_pid_;
   Table<Process, &Process::by_real_pid> by_real_pid_;

@@ -34,4 +34,11 @@ struct LastSettings {
   Scheduling scheduling{};
 };
 
+// When a process has itself last set each. A rollback takes those back, and keeps the others.
+struct OwnSettings {
+  uint64_t limits[RLIM_NLIMITS] = {};
+  uint64_t processors = 0, scheduling = 0;
+  bool differ_by_thread = false;
+};
+
 }  // namespace ahead::run

@@ -75,6 +75,12 @@ bool could_revive_threads() {
   return true;
 }
 
+void keep_thread_ids() {
+  if (!program().is_threaded()) return;
+  const JobLock lock;
+  for (const Thread& one : program().threads) job().processes.keep_thread_id(process(), one.tid);
+}
+
 bool clone_into(Checkpoint& checkpoint) {
   AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
   Uninherited state;
@@ -87,6 +93,7 @@ bool clone_into(Checkpoint& checkpoint) {
     forget_grants();
     resume_shared_signals(before);
     revive_threads();
+    keep_thread_ids();
     state.restore();
     thaw_other_threads();
     start_redelivery();

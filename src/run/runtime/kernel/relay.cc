@@ -9,6 +9,7 @@
 #include <sys/time.h>
 
 #include "run/runtime/kernel/exit_hold.h"
+#include "run/runtime/kernel/group_stand_in.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
 
@@ -69,12 +70,18 @@ void unlock_if_asked(const siginfo_t& marker) {
 
 [[noreturn]] void pass_on_signals(pid_t supervisor) {
   sys(SYS_prctl, PR_SET_NAME, kRelayName);
+  GroupStandIn group;
   for (siginfo_t info;;) {
     if (sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals) < 0) continue;
     if (info.si_code == SI_TIMER) continue;  // the program's old one; its successor has its own
     unlock_if_asked(info);
     if (info.si_code == kRuntimeCode && info.si_pid == 0 && info.si_utime != 0)
       hold_exit_of_relay(supervisor, info.si_utime);
+    if (info.si_code == kRuntimeCode && info.si_pid == 0 && info.si_uid != 0) {
+      sys(SYS_setpgid, 0, 0);
+      group.stand_for(static_cast<pid_t>(info.si_uid));
+    }
+    if (info.si_code == SI_USER && group.pass_on(info.si_signo)) continue;
     // If it has had to stay in the group, the successor gets time to log a copy of its own.
     constexpr timespec kTimeForCopy = to_span(20 * kMillisecond);
     if (info.si_code != kRuntimeCode && sys(SYS_getpgid, 0) != supervisor)
@@ -135,6 +142,14 @@ void have_relay_unlock(int fd, uint64_t offset) {
   send_through_relay(marker);
 }
 
+void have_relay_stand_for_group() {
+  const auto real = static_cast<pid_t>(sys(SYS_getpgid, 0));
+  if (!process().has_relay || process().has_session_keeper || real == process().pid) return;
+  siginfo_t marker{};
+  marker.si_uid = real;
+  send_through_relay(marker);
+}
+
 void have_relay_hold_exit(uint64_t ticket) {
   siginfo_t marker{};
   marker.si_utime = static_cast<clock_t>(ticket);
@@ -143,7 +158,7 @@ void have_relay_hold_exit(uint64_t ticket) {
 
 void run_relay() { pass_on_signals(static_cast<pid_t>(sys(SYS_getppid))); }
 
-void relay_signals(pid_t successor, int handle) {
+void relay_signals(int handle, const GroupStandIn& group) {
   sys(SYS_prctl, PR_SET_NAME, kRelayName);
   const uint64_t relayed = ~kSharedSignals;
   const int signals = static_cast<int>(sys(SYS_signalfd4, -1, &relayed, sizeof relayed, 0));
@@ -151,11 +166,8 @@ void relay_signals(pid_t successor, int handle) {
     sys(SYS_poll, sources, std::size(sources), -1);
     signalfd_siginfo info;
     if (!sources[1].revents || sys(SYS_read, signals, &info, sizeof info) != sizeof info) continue;
-    // The relay hears from a terminal only if the successor could not join its session. Ctrl-C is
-    // then meant for the successor's whole group.
-    const bool for_group =
-        info.ssi_code == SI_KERNEL && sys(SYS_kill, -successor, info.ssi_signo) == 0;
-    if (!for_group) sys(SYS_pidfd_send_signal, handle, info.ssi_signo, 0, 0);
+    if (!group.pass_on(static_cast<int>(info.ssi_signo)))
+      sys(SYS_pidfd_send_signal, handle, info.ssi_signo, 0, 0);
   }
   sys(SYS_exit_group, 0);
   __builtin_unreachable();

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 
+#include "run/runtime/kernel/group_stand_in.h"
 #include "run/state/relay.h"
 
 namespace ahead::run {
@@ -25,12 +26,15 @@ void await_relayed_signals();
 // first pid in it, so only the relay can hand that on to a waiter. `fd` is the file that it is in.
 void have_relay_unlock(int fd, uint64_t offset);
 
+// The process has made a group, which outsiders take to have the number of its first pid.
+void have_relay_stand_for_group();
+
 // See exit_hold.h.
 void have_relay_hold_exit(uint64_t ticket);
 
 // For a process that has left the job (loader/plain_program.h), and whose relay keeps its locks and
-// may have to stand in for it on a terminal. Passes signals straight on to `successor`, of which
+// may have to stand in for it on a terminal. Passes signals straight on to its successor, of which
 // `handle` is a pidfd, and exits when that has ended.
-[[noreturn]] void relay_signals(pid_t successor, int handle);
+[[noreturn]] void relay_signals(int handle, const GroupStandIn& group);
 
 }  // namespace ahead::run

@@ -315,8 +315,10 @@ void leave_job(const Launch& launch, const InitialStack& stack) {
   const bool shares_group = sys(SYS_getsid, launcher) == sys(SYS_getsid, 0);
   if (shares_group) sys(SYS_setpgid, 0, program().supervisor);
   close_all_but_locked_files(to_launcher, handle.get());
+  GroupStandIn group;
+  if (!shares_group) group.stand_for(launcher);
   send_all(to_launcher, "", 1);
-  relay_signals(launcher, static_cast<int>(handle.get()));
+  relay_signals(static_cast<int>(handle.get()), group);
 }
 
 void launch_plain_program() {

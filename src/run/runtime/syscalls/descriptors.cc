@@ -56,6 +56,24 @@ long set_cloexec(int fd, bool cloexec) {
   return sys(SYS_fcntl, fd, F_SETFD, cloexec ? FD_CLOEXEC : 0);
 }
 
+// A duplicate does for /dev/stdout only until its flags are to differ. Go makes all that it opens
+// nonblocking.
+long set_flags(int fd, int flags) {
+  const long now = descriptor(fd).was_reopened ? ops_of(fd).get_flags(fd) : flags;
+  if (now < 0 || !((now ^ flags) & O_NONBLOCK)) return ops_of(fd).set_flags(fd, flags);
+  Path path;
+  path.assign("/dev/fd/"), path.append(Decimal(fd));
+  const int access = static_cast<int>(now & O_ACCMODE);
+  const long fresh = sys_openat(AT_FDCWD, path.c_str(), access | O_NOCTTY | (flags & O_NONBLOCK), 0);
+  // A pipe whose readers have gone cannot be opened so, and no write to it blocks.
+  if (fresh == -ENXIO) return ops_of(fd).set_flags(fd, flags);
+  AHEAD_PASS(fresh);
+  const int cloexec = descriptor(fd).cloexec ? O_CLOEXEC : 0;
+  const long moved = retry_on_restart([&] { return sys_dup3(static_cast<int>(fresh), fd, cloexec); });
+  retry_on_restart([&] { return sys_close(static_cast<int>(fresh)); });
+  return moved < 0 ? moved : ops_of(fd).set_flags(fd, flags);
+}
+
 // Asks whether two descriptors have one description, or whether open() created the file. The kernel
 // only says whether it knows the question: for a file of ours it has a placeholder, or an unnamed
 // file.
@@ -166,7 +184,7 @@ long sys_fcntl(int fd, int command, long argument) {
     case F_GETFL:
       return ops_of(fd).get_flags(fd);
     case F_SETFL:
-      return ops_of(fd).set_flags(fd, static_cast<int>(argument));
+      return set_flags(fd, static_cast<int>(argument));
     case F_GETLK:
     case F_OFD_GETLK:
     case F_SETLK:
@@ -286,8 +304,7 @@ long sys_ioctl(int fd, unsigned request, long argument) {
     const long flags = ops_of(fd).get_flags(fd);
     AHEAD_PASS(flags);
     if (!readable(number)) return -EFAULT;
-    return ops_of(fd).set_flags(
-        fd, static_cast<int>(*number ? flags | O_NONBLOCK : flags & ~O_NONBLOCK));
+    return set_flags(fd, static_cast<int>(*number ? flags | O_NONBLOCK : flags & ~O_NONBLOCK));
   }
   if (request == FICLONE || request == FICLONERANGE) return -EOPNOTSUPP;
   return ops_of(fd).control(fd, request, argument);

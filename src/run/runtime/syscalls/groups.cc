@@ -1,6 +1,7 @@
 #include "run/runtime/syscalls/groups.h"
 
 #include "run/runtime/kernel/job_control.h"
+#include "run/runtime/kernel/relay.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/sessions.h"
@@ -73,8 +74,11 @@ pid_t known_group(pid_t real) {
 long sys_setpgid(pid_t pid, pid_t group) {
   const bool own = pid == 0 || pid == process().pid;
   if (group < 0) return -EINVAL;
-  if (own && (group == 0 || group == process().pid))
-    return await_verdict() ?: change_group(process().pid);
+  if (own && (group == 0 || group == process().pid)) {
+    AHEAD_PASS(await_verdict() ?: change_group(process().pid));
+    have_relay_stand_for_group();
+    return 0;
+  }
   if (own) return wait_unless_newborn("changing the process group") ?: change_group(group);
   AHEAD_PASS(await_verdict());
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return refuse_after_execve(pid); }));

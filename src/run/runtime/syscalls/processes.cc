@@ -103,6 +103,7 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
       share_description(program().descriptors[fd]);
     child = &job().processes.create_child(process(), actor());
     child->being_born = true;
+    child->is_forked = !borrows_memory;
     child->forked_by = thread().tid;
     child->spawning = child->holds_up_boundary = borrows_memory;
     processes.spawning += borrows_memory;
@@ -121,12 +122,11 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
 long finish_birth(Process& child, long real_pid) {
   const JobLock lock;
   Processes& processes = job().processes;
-  child.being_born = false;
-  processes.name(child);
+  const bool lives = processes.finish_birth(child);
   processes.end_vfork(child);
   Processes::leave_lender(child);
-  if (real_pid < 0) processes.fork_failed(child);
-  return real_pid < 0 ? real_pid : child.pid;
+  if (real_pid < 0) return real_pid;
+  return lives ? child.pid : kRestart;
 }
 
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
@@ -153,6 +153,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   forget_other_threads();
   thread().used_before = 0;
   begin_child();
+  while (Processes::is_misnamed(*child)) sys(SYS_rt_sigsuspend, &kAllSignals, sizeof kAllSignals);
   thread().clear_tid = flags & CLONE_CHILD_CLEARTID ? child_tid : nullptr;
   if (starts_again) {
     sys(SYS_set_tid_address, thread().clear_tid);
@@ -441,10 +442,24 @@ long sys_ptrace() {
   return -EPERM;
 }
 
+void note_own_setting(const SyscallArgs& call) {
+  const auto resource = static_cast<unsigned>(call.arguments[1]);
+  const bool is_limit = call.number == SYS_prlimit64;
+  if (is_limit && (!call.arguments[2] || resource >= RLIM_NLIMITS)) return;
+  const JobLock lock;
+  OwnSettings& own = process().own_settings;
+  uint64_t& set_at = is_limit                               ? own.limits[resource]
+                     : call.number == SYS_sched_setaffinity ? own.processors
+                                                            : own.scheduling;
+  set_at = job().journal.tick();
+  own.differ_by_thread |= !is_limit && program().is_threaded();
+}
+
 long sys_set_own(const SyscallArgs& call) {
   const auto pid = static_cast<pid_t>(call.arguments[0]);
-  return pid == 0 || find_thread(pid) ? pass_at_once(call, "i")
-                                      : pass(call, "i", "changing another process");
+  if (pid != 0 && !find_thread(pid)) return pass(call, "i", "changing another process");
+  note_own_setting(call);
+  return pass_at_once(call, "i");
 }
 
 }  // namespace ahead::run

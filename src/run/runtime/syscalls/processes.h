@@ -19,6 +19,8 @@ long sys_arch_prctl(const SyscallArgs& call);
 long sys_ptrace();
 // A call that sets something of the process that its first argument names, 0 being the caller.
 long sys_set_own(const SyscallArgs& call);
+// Before a call that may set one of the caller's limits, its processors or its priority.
+void note_own_setting(const SyscallArgs& call);
 
 long sys_wait4(pid_t pid, int* status, int options, rusage* usage);
 long sys_waitid(int type, pid_t id, siginfo_t* info, int options, rusage* usage);

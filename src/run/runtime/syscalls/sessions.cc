@@ -5,6 +5,7 @@
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/job_control.h"
+#include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 
 namespace ahead::run {
@@ -43,7 +44,9 @@ long wait_unless_newborn(const char* reason) {
 long sys_setsid() {
   // After a rollback the kernel no longer takes it for the leader of its group.
   if (process().group == process().pid) return -EPERM;
-  return wait_unless_newborn(kReason) ?: start_session();
+  AHEAD_PASS(wait_unless_newborn(kReason) ?: start_session());
+  have_relay_stand_for_group();
+  return process().pid;
 }
 
 long acquire_terminal(int fd, long steals) {

@@ -10,6 +10,7 @@
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/invariants.h"
+#include "run/supervisor/undo/outsiders_settings.h"
 #include "run/supervisor/undo/signal_harvest.h"
 #include "run/supervisor/undo/zygotes.h"
 
@@ -118,6 +119,7 @@ class Rollback {
         process->asleep = process->reminded = process->call_failed = false;
         process->waiting_for = nullptr;
         process->is_bound_to_heed = false;
+        keep_outsiders_settings(*rewind.checkpoint);
         checkpoints_.resume(*rewind.checkpoint,
                             rewind.signals | std::exchange(rewind.checkpoint->signals_due, 0));
       } else {
@@ -163,6 +165,7 @@ class Rollback {
       if (!rewind.kills() || rewind.killed || !process->real_pid) continue;
       before_kill_(process->real_pid);
       alive.push_back(process);
+      if (rewind.checkpoint) process->last_settings.read_from(process->real_pid);
       if (rewind.checkpoint) harvests.emplace(process, *process);
       if (!rewind.checkpoint) ::kill(process->real_pid, SIGKILL);
       rewind.killed = true;
