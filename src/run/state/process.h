@@ -258,6 +258,8 @@ struct Process {
   pid_t forked_by = 0;              // the thread of its parent, while that lives
   bool adopts_orphans = false;
   LastSettings last_settings;
+  OwnSettings own_settings;
+  bool is_forked = false;  // and not spawned in its parent's memory
   rusage usage{};
   rusage children_usage{};
   WriterStamp life;

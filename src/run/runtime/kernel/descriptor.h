@@ -43,6 +43,7 @@ struct Descriptor {
   Kind kind{};
   bool cloexec = false;
   bool is_folder = false;
+  bool was_reopened = false;   // through /dev/fd, and given a duplicate for that
   bool was_created = false;    // by the open() that it came from
   bool awaits_name = false;    // of the share: made by O_TMPFILE without O_EXCL, and not yet linked
   bool holds_output = false;   // inherited, and output may be held for it

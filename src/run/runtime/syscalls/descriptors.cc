@@ -64,12 +64,14 @@ long set_flags(int fd, int flags) {
   Path path;
   path.assign("/dev/fd/"), path.append(Decimal(fd));
   const int access = static_cast<int>(now & O_ACCMODE);
-  const long fresh = sys_openat(AT_FDCWD, path.c_str(), access | O_NOCTTY | (flags & O_NONBLOCK), 0);
+  const long fresh =
+      sys_openat(AT_FDCWD, path.c_str(), access | O_NOCTTY | (flags & O_NONBLOCK), 0);
   // A pipe whose readers have gone cannot be opened so, and no write to it blocks.
   if (fresh == -ENXIO) return ops_of(fd).set_flags(fd, flags);
   AHEAD_PASS(fresh);
   const int cloexec = descriptor(fd).cloexec ? O_CLOEXEC : 0;
-  const long moved = retry_on_restart([&] { return sys_dup3(static_cast<int>(fresh), fd, cloexec); });
+  const long moved =
+      retry_on_restart([&] { return sys_dup3(static_cast<int>(fresh), fd, cloexec); });
   retry_on_restart([&] { return sys_close(static_cast<int>(fresh)); });
   return moved < 0 ? moved : ops_of(fd).set_flags(fd, flags);
 }

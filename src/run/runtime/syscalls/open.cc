@@ -174,6 +174,7 @@ bool is_as_good_as_new(const Target& target, int flags) {
   const bool only_appends =
       (flags & (O_ACCMODE | O_TRUNC)) == O_WRONLY && flags & open.flags() & O_APPEND;
   if (S_ISREG(target.status.st_mode) && !only_appends) return false;
+  if ((flags & O_ACCMODE) == O_RDWR && !open.may_read()) return false;
   return writes(flags) ? open.may_write() : open.may_read();
 }
 
@@ -194,8 +195,12 @@ long open_on_disk(Target& target, int flags, mode_t mode) {
   if (!target.present) return create_local_file(target, flags, mode);
   // This brings the descriptor's own word up to date.
   if (S_ISREG(descriptor(target.fd).stream_type)) AHEAD_PASS(stream_flags(target.fd));
-  if (target.fd >= 0 && is_as_good_as_new(target, flags))
-    return sys_fcntl(target.fd, flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
+  if (target.fd >= 0 && is_as_good_as_new(target, flags)) {
+    const long copy = sys_fcntl(target.fd, flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
+    if (copy >= 0)
+      descriptor(static_cast<int>(copy)).was_reopened = !S_ISREG(target.status.st_mode);
+    return copy;
+  }
   if (is_unnamed(flags)) return create_unnamed_local_file(target, flags, mode);
   if (flags & (O_CREAT | O_TRUNC) && target.is_folder()) return -EISDIR;
   const Kind kind =
