@@ -16,6 +16,10 @@ for each other's page locks, and a futex in the page would still wake nobody of 
 **In the kernel's source.** Pages belong to one inode, and a shared futex is known by its inode. `fuse_page_mkwrite` (`fs/fuse/file.c`) sends no request, so the daemon does not hear of a store
 until the page is written back. It would therefore have to take a page from everybody else even for a load, and two readers would pass it back and forth for ever.
 
+**Refusing.** It stood for a while among the differences, on [a proof](../what-one-inode-forces.md) that one memory and P90 exclude each other. But updates are lost in silence, so it is a bug. To refuse the
+second user's mapping would be clean, and cannot be done: `mmap` sends the daemon no request. It could refuse only every open for reading and writing, or a fault, which gives `SIGBUS`. Either would break
+P357, by which two users store to one file under a lock.
+
 **Cost.** None.
 
 **Test.** `test_a_store_shows_in_another_users_mapping_at_once`, an expected failure.

@@ -275,6 +275,15 @@ def test_a_store_shows_in_another_users_mapping_once_it_is_synced_as_between_two
     assert bob("view[:]") == "b'x...'"
 
 
+@pytest.mark.known_bug("host5")
+def test_a_store_shows_in_another_users_mapping_at_once(host):
+    """As it must for a mutex there. One store might come by way of the servers, but not all of these."""
+    alice, bob = two_with_a_mapping(host)
+    for value in range(100, 200):
+        alice(f"view.__setitem__(0, {value})")
+        assert bob("view[0]") == str(value)
+
+
 def test_a_folder_that_can_only_be_searched_cannot_be_watched_by_its_name(host):
     Login(host, ALICE).plain("mkdir -m 711 hall")
     assert session(host, EVE)("watch('hall')") == "EACCES"
