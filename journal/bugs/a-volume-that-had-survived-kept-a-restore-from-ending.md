@@ -11,7 +11,8 @@ backup refused the share as half restored, though all was there. Removing the ma
 never comes to `remove_marker`. By the code, a lost volume inside the survivor is passed over too.
 
 **Fix.** A volume that the restore has not begun, which has the backup's number, and whose root is the backup's own and no older,
-has survived. It is kept, with a message, and the restore ends well. A root is known by its time of access, which no read moves. One that has been
+has survived. It is kept, with a message, and the restore takes its marker away.
+It still exits with 1, since that volume is not as the backup has it: a first version exited with 0, which an older test caught. A root is known by its time of access, which no read moves. One that has been
 touched since is passed over as before.
 
 **Cost.** None that was measured.

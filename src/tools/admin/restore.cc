@@ -56,6 +56,7 @@ class ShareRestore {
   Result<uint64_t> run(const std::vector<BackupVolume>& volumes) {
     has_several_ = volumes.size() > 1;
     std::vector<std::string> passed_over;
+    size_t survivors = 0;
     for (const BackupVolume& volume : volumes) {
       const auto is_above = [&](const std::string& path) {
         return volume.path.starts_with(path + "/");
@@ -85,6 +86,7 @@ class ShareRestore {
         AHEAD_TRY(is_kept);
         if (*is_kept) {
           std::cerr << "/" << volume.path << " has survived, and is kept as it is.\n";
+          survivors++;
           continue;
         }
       }
@@ -103,6 +105,10 @@ class ShareRestore {
                                " could not be restored: clear the way, and run this again"};
     }
     if (has_several_) AHEAD_TRY(remove_marker());
+    if (survivors > 0) {
+      return Error{EEXIST, format_count(survivors, "volume") +
+                               " could not be restored, having survived. All the rest is done"};
+    }
     return names_;
   }
 
