@@ -28,6 +28,8 @@ then refuse each other. So once parts of a file are locked on a machine, its mou
 After a refusal the copy is forgotten, or the same store would seem to be none.
 
 **What that cost.** Each run of changed bytes is a write of its own, and one page's may go in two batches. The file's pages are dropped whenever its user has over 32 MiB of copies.
+In one run each, `msync` of 4 MiB took 0.19 s with such a lock and 0.12 s without, or 1.27 s and 0.13 s if every eighth byte had changed. The test of 1,500 SQLite commits in WAL mode took 111 s and 116 s,
+against 79 s at f3797b30, on a busy machine. It is not known how much of that is this fix's.
 
 **What remains.** An election within those 10 s forgets the loss.
 
