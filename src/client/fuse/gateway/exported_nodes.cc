@@ -7,10 +7,10 @@
 namespace ahead::client::mount {
 
 void ExportedNodes::Known::note_shown(const Inode& inode) {
-  const std::pair shown{inode.size, inode.mtime};
-  if (has_pages && inode.content_version != content && shown == size_and_time) doubts++;
+  // The kernel ignores some answers, so the time that it compares with may be any earlier one.
+  if (has_pages && inode.content_version != content && inode.mtime <= latest_time) doubts++;
   content = inode.content_version;
-  size_and_time = shown;
+  latest_time = std::max(latest_time, inode.mtime);
 }
 
 // Another snapshot uses the same numbers again, and so does another share, as after a restore. The

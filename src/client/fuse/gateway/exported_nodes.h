@@ -48,7 +48,7 @@ class ExportedNodes {
     std::optional<Version> expected;  // of a folder's names, if no colleague has changed them
     pid_t changer = 0;                // that has yet to ask for the second time
     Version content = 0;
-    std::pair<uint64_t, Time> size_and_time;  // at that version
+    Time latest_time = 0;  // of modification, among all that the kernel has been shown
     bool has_pages = false;
     uint64_t doubts = 0, settled_doubts = 0;
 
