@@ -5,6 +5,7 @@
 #include "client/fuse/operations.h"
 #include "client/fuse/shared_host.h"
 #include "client/fuse/system_call.h"
+#include "client/fuse/workers.h"
 #include "wire/local/listing_order.h"
 #include "wire/protocol/by_inode.h"
 #include "wire/protocol/silent_keeper.h"
@@ -195,12 +196,16 @@ Status take(Request& request, const fuse_file_info& file, const Mutation& lock, 
     return Clock::now() < std::min(at_first, inode.expects_release_until(asker));
   };
   for (auto pause = 2ms;; pause = std::min(2 * pause, 100ms)) {
+    const bool is_early = !waits && inode.has_locks() && !request.interrupted() &&
+                          Workers::has_overtaken_release(
+                              [&](uint64_t node) { return node_at(node).ino == inode.ino(); });
     const Status taken = try_to_take(request, **handle, lock);
     const bool awaits_keeper = !taken && taken.error().code == kKeeperIsSilent;
     if (taken || (taken.error().code != EAGAIN && !awaits_keeper)) return taken;
     // Between two tries nothing is on its way, even for an owner that has other locks.
     if (awaits_keeper) AHEAD_TRY(request.set_interruptible(Interruptible::yes));
-    if (!waits && !awaits_keeper && !std::exchange(second_chance, may_yet_go())) return taken;
+    if (!waits && !awaits_keeper && !is_early && !std::exchange(second_chance, may_yet_go()))
+      return taken;
     if (!waits || !request.interrupted()) inode.wait_for_unlock(pause);
     if (waits && request.interrupted()) return Error{EINTR};
     if (waits && pause == 100ms && request.give_way()) return Error{EINTR};

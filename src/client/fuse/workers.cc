@@ -90,6 +90,17 @@ bool Workers::is_wanted_elsewhere() {
 
 void Workers::put_back() { current.is_put_back = true; }
 
+bool Workers::has_overtaken_release(const std::function<bool(uint64_t)>& matters) {
+  if (!current.entry) return false;
+  const Lock lock(current.workers->mutex_);
+  for (const auto& [id, entry] : current.workers->queue_.entries()) {
+    if (entry.opcode == FUSE_RELEASE && id < current.entry->id && entry.is_running &&
+        !entry.is_answered && matters(entry.node))
+      return true;
+  }
+  return false;
+}
+
 bool Workers::start_thread(const Lock&, Entry* first) {
   if (is_stopped_) return false;
   const auto thread = threads_.emplace(threads_.end());

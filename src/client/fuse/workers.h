@@ -36,6 +36,9 @@ class Workers {
   static bool is_wanted_elsewhere();
   // Has this thread's request served again later, from its start. It must get no answer now.
   static void put_back();
+  // Whether a thread has yet to answer a RELEASE of such a node that came before this one's
+  // request.
+  static bool has_overtaken_release(const std::function<bool(uint64_t node)>& matters);
 
  private:
   using Entry = RequestQueue::Entry;
