@@ -38,7 +38,7 @@ This is how each row has ended. A known bug has a line in the README, and a test
 | C5 | A gateway keeps old pages when an earlier time returns | [Fixed](bugs/a-gateway-kept-pages-when-a-time-came-back.md). Its `..` and `ESTALE` need an NFS server, and were not tried |
 | C7, C8 | `flock -n` finds a free lock taken | [Fixed on the holder's own mount](bugs/a-lock-request-overtook-a-release.md). That entry has what is open |
 | C11 | A killed job's `$TMPDIR` is removed | [Fixed](bugs/a-killed-job-lost-the-tmpdir-that-it-had-passed-on.md) |
-| C13 | A job reads and writes through access mode 3 | Known bug. The row's cases in `/proc` were not tried |
+| C13 | A job reads and writes through access mode 3 | [Fixed](bugs/a-job-wrote-through-access-mode-3.md). The row's cases in `/proc` were not tried |
 | C18 | A paused server judges an expired batch | [Fixed](bugs/a-paused-server-took-an-expired-batch.md) |
 | C21 | A failover rolls back a lone job | Known bug known22 |
 

@@ -3,7 +3,6 @@ import pytest
 from outsider_rig import python
 
 
-@pytest.mark.known_bug("C13", controls=["$TMPDIR"])
 @pytest.mark.parametrize("folder", [".", "$TMPDIR"])
 def test_a_job_can_neither_read_nor_write_through_access_mode_3(lab, folder):
     job = lab.client("client").start(f"cd {folder}; echo old >file; " + python("""import errno, os

@@ -37,8 +37,13 @@ struct Descriptor {
   bool operator==(const Descriptor&) const = default;
   bool is_ours() const { return kind >= Kind::local; }
   int flags() const { return shared && kind != Kind::inherited ? shared->state.flags : own.flags; }
-  bool may_read() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_WRONLY; }
-  bool may_write() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_RDONLY; }
+  // Linux has a fourth access mode, which allows neither.
+  bool allows(int access) const {
+    const int mode = flags() & (O_ACCMODE | O_PATH);
+    return mode == access || mode == O_RDWR;
+  }
+  bool may_read() const { return allows(O_RDONLY); }
+  bool may_write() const { return allows(O_WRONLY); }
 
   Kind kind{};
   bool cloexec = false;
