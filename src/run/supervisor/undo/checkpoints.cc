@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "run/policy/checkpoints.h"
+#include "run/supervisor/command_news.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/stops.h"
 #include "run/supervisor/threads.h"
@@ -131,6 +132,7 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   job().processes.set_real_pid(process, pid);
   process.awaiting_redelivery = 0;
   job().processes.note_group(process);
+  publish_command();
 
   if (!(signals & bit_of(SIGSTOP))) continue_if_left_stopped(process, pid);
   if (process.signals_logged || !process.queued.empty())
