@@ -14,4 +14,4 @@ A spool from 0.3.0 has none, and is sent as before.
 
 **Cost.** One more record, and one question to the client's thread, for each batch of writes.
 
-**Test.** `test_the_next_daemon_sends_what_was_written_below_a_folder_of_mode_711`, and `test_a_spool_from_version_11_is_sent`.
+**Test.** `test_the_next_daemon_sends_what_was_written_below_a_folder_of_mode_711`, and `test_a_spool_from_an_earlier_release_is_sent`.

@@ -1,4 +1,4 @@
-"""Today's programs on all that release 0.3 left behind, with its content in packs: see releases/README.md."""
+"""Today's programs on all that format versions 11 and 12 left behind, with their content in packs: see releases/README.md."""
 import os
 
 import pytest
@@ -7,7 +7,7 @@ from test_cluster_of_0_2 import check_has_everything, revive
 from test_cluster_of_version_9 import check_enforces_lists, restore_with_lists, unpack_with_lists
 from test_upgrade import RELEASES
 
-ARCHIVE = "version-11-cluster"
+pytestmark = pytest.mark.parametrize("archive", ["version-11-cluster", "version-12-cluster"])
 LARGE_FILES = "large", "large-and-late"  # in the store's packs, and only in the log's
 
 
@@ -17,8 +17,8 @@ def compare(*paths):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it mounts other users' files in a namespace")
-def test_its_three_servers_start_with_everything_in_their_packs(lab):
-    filled, lists = unpack_with_lists(lab, ARCHIVE)
+def test_its_three_servers_start_with_everything_in_their_packs(lab, archive):
+    filled, lists = unpack_with_lists(lab, archive)
     run = revive(lab, ann="share", bob="bobs")
     run("cd share/chip; " + compare(*LARGE_FILES, ".snapshot/monday/large"))
     assert run("du -k share/chip/project/sparse").split()[0] == "64"  # one block, after a hole of 20 MiB
@@ -27,13 +27,13 @@ def test_its_three_servers_start_with_everything_in_their_packs(lab):
     check_has_everything(run, filled)
 
 
-def test_its_single_server_starts_with_everything_in_its_packs(lab):
+def test_its_single_server_starts_with_everything_in_its_packs(lab, archive):
     lab.server(1, "wipe")
-    local(f"tar -xf {RELEASES}/{ARCHIVE}.tar.xz --no-same-owner --strip-components 2 single", lab.folder / "server-1")
+    local(f"tar -xf {RELEASES}/{archive}.tar.xz --no-same-owner --strip-components 2 single", lab.folder / "server-1")
     lab.server(1, "start")
     lab.client("ann").plain(compare(*LARGE_FILES))
     ahead(f"fsck {lab.folder}")
 
 
-def test_its_backup_of_only_the_changes_is_restored(lab):
-    restore_with_lists(lab, ARCHIVE).plain(compare("chip/large"))
+def test_its_backup_of_only_the_changes_is_restored(lab, archive):
+    restore_with_lists(lab, archive).plain(compare("chip/large"))

@@ -156,10 +156,11 @@ def test_a_fenced_holders_writes_are_set_aside(lab):
     assert (near.plain("cat file").output, set_aside(far)) == ("new", {".written": b"late"})
 
 
-def test_a_spool_from_version_11_is_sent(lab):
+@pytest.mark.parametrize("version", [11, 12])
+def test_a_spool_from_an_earlier_release_is_sent(lab, version):
     client = lab.client("earlier", user="1001:1001")
     client.daemon("stop"), lab.server(1, "wipe")
-    unpack = f"tar -xf {RELEASES}/version-11-spool.tar.xz --no-same-owner"
+    unpack = f"tar -xf {RELEASES}/version-{version}-spool.tar.xz --no-same-owner"
     local(f"{unpack} data", lab.folder / "server-1"), local(f"{unpack} unsaved", client.folder / "state")
     lab.server(1, "start")
     client.daemon("start")
