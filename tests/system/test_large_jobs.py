@@ -107,12 +107,10 @@ def test_appending_to_logs_that_have_grown_meanwhile_does_not_meet_e2big(lab, ha
     assert "Argument list too long" not in job.errors
 
 
-@pytest.mark.known_bug("user9", controls=["control"])
 @pytest.mark.parametrize("pragma", ["pragma mmap_size = 100000000", "select 1"], ids=["mapped", "control"])
 def test_explain_says_where_a_slow_jobs_time_went(lab, pragma):
     """P144, P37. With SQLite's mmap_size set, each page that a job writes takes a round trip, which is many times slower than
-    the plain mount. --explain accounts for 0.2 s of 30, and its remedy is to keep the file "on the share", where it is. The
-    writes go through the mount once the mapping's lease is broken, and that time is not counted as a wait."""
+    the plain mount. The writes go through the mount once the mapping's lease is broken, and that time counts as a wait."""
     office = lab.client("office", "60ms")
     job = office.run(
         (

@@ -16,6 +16,7 @@ constexpr Remedy kRemedies[] = {
     {{"fetching"}, "the cache lacked it: `ahead warm FOLDER` fetches a tree beforehand"},
     {{"--wait"}, "leave out --wait"},
     {{"the cap on"}, "raise the cap with --max-undo"},
+    {{"the limit on processes"}, "raise `ulimit -u`, or the cgroup's pids.max"},
     {{"keeps changing", "others watch"},
      "a colleague is busy with it: work on a copy, or in a snapshot"},
     {{"$TMPDIR"}, "keep programs outside the job away from its $TMPDIR"},
@@ -26,7 +27,8 @@ constexpr Remedy kRemedies[] = {
      "this is the job's own bookkeeping: it shrinks on a less busy machine"},
     {{"output", "writing outside", "local effects"},
      "use `ahead shell` or --relay-output, and declare local folders with --private"},
-    {{"local", "shared memory", "a mapped file"},
+    {{"a mapped file"}, "have the program do without mapping it, or keep it in $TMPDIR"},
+    {{"local", "shared memory"},
      "keep it on the share or in $TMPDIR, or declare its local folder with --private"},
     {{"the client daemon"}, "`ahead status` tells what is wrong"},
 };

@@ -51,6 +51,12 @@ std::string_view file_of_call(Path& room) {
   reason.note_longest(waited, name, file);
 }
 
+void count_wait(Waits::Reason& reason, Time start) {
+  const Time waited = read_clock() - start;
+  reason.total += waited;
+  if (waited > reason.longest) note_longest(reason, waited);
+}
+
 // Shows the wait in `ahead status` and counts it for `--explain`.
 class AccountedWait {
  public:
@@ -60,9 +66,7 @@ class AccountedWait {
   AccountedWait(const AccountedWait&) = delete;
   ~AccountedWait() {
     process().waiting_for = nullptr;
-    const Time waited = read_clock() - start_;
-    account_.total += waited;
-    if (waited > account_.longest) note_longest(account_, waited);
+    count_wait(account_, start_);
   }
 
  private:
@@ -170,6 +174,8 @@ void finish_wait(const Need need) {
 }
 
 }  // namespace
+
+TimeOnMount::~TimeOnMount() { count_wait(job().statistics.waits[reason_], start_); }
 
 long stall(EventCount::Ticket ticket, const char* reason, bool is_brief) {
   Program& mine = program();

@@ -25,6 +25,18 @@ namespace ahead::run {
 // Sleeps until the ticket's event count changes, or for a while. 0, or kRestart if it has yielded.
 long stall(EventCount::Ticket ticket, const char* reason, bool is_brief = false);
 
+// Counts for `--explain` the time of calls that the mount answers, which asks the servers itself.
+class TimeOnMount {
+ public:
+  explicit TimeOnMount(const char* reason) : reason_(reason) {}
+  TimeOnMount(const TimeOnMount&) = delete;
+  ~TimeOnMount();
+
+ private:
+  const char* const reason_;
+  const Time start_ = read_clock();
+};
+
 // A call may yield from here until Stall::may_yield is cleared.
 inline void begin_call(const SyscallArgs& call) {
   Stall& state = thread().stall;

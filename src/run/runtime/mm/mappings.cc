@@ -2,6 +2,7 @@
 
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/vfs/path.h"
@@ -241,6 +242,11 @@ void heed_reminder() {
   follow_writes();
 }
 
+static long save_pages(const OwnedFd& file) {
+  const TimeOnMount counted("a mapped file");
+  return sys(SYS_fsync, file.get());
+}
+
 // Opening a file on the mount drops the pages that another client has changed, and fsync saves
 // those that we have.
 long save_mapped_file(Ino ino) {
@@ -255,7 +261,7 @@ long save_mapped_file(Ino ino) {
     if (file.get() == -ENOENT || file.get() == -ESTALE) return 0;  // removed long ago
     if (file.get() == -EACCES && !job().stored_files.filter.might_have(ino)) return 0;
     AHEAD_PASS(file.get());
-    const long saved = sys(SYS_fsync, file.get());
+    const long saved = save_pages(file);
     if (saved != -ENOTCONN && saved != -ECONNABORTED) return saved;
     AHEAD_PASS(await_servers_of(ino));
   }
@@ -315,7 +321,7 @@ long catch_up_mapped_file(Ino file) {
   // It is for the mapper's own calls to tell of lost stores.
   const OwnedFd opened(outlast_outage(file, [&] { return open_through_mount(file, O_RDONLY); }));
   if (opened.get() == kRestart) return kRestart;
-  return sys(SYS_fsync, opened.get()), 0;
+  return save_pages(opened), 0;
 }
 
 // A lock often stands for other files than its own, as SQLite's does for its index.

@@ -11,6 +11,7 @@
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/inherited_calls.h"
@@ -65,6 +66,8 @@ class StandIn {
     real_ = ours_ = fd;
     return descriptor(fd).flags() & O_PATH ? 0 : current_offset(fd, offset_);
   }
+
+  bool is_on_share() const { return ours_ >= 0 && descriptor(ours_).kind == Kind::share; }
 
   long open(long& argument, long call) {
     // So that the kernel knows the size that the job has given it.
@@ -133,6 +136,11 @@ class Translation {
       if (roles_[i] == 'p' || roles_[i] == 'l') AHEAD_PASS(translate_path(i, targets_[paths++]));
     }
     return 0;
+  }
+
+  bool uses_mount() const {
+    return std::ranges::any_of(stand_ins_, &StandIn::is_on_share) ||
+           std::ranges::any_of(targets_, &Target::in_share);
   }
 
   long run(long (*make_call)(const SyscallArgs&)) {
@@ -360,6 +368,8 @@ long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
                                                       : wait_until_files_committed(reason));
   if (is_only_on_files(call, roles)) {
     const MayWaitOnMount waiting;
+    std::optional<TimeOnMount> counted;
+    if (translation.uses_mount()) counted.emplace(reason);
     return translation.run(may_move_offset(call.number) ? call_at_offset : call_on_files);
   }
   const size_t which = roles.find('i');

@@ -7,6 +7,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/pass.h"
@@ -46,6 +47,7 @@ long find_status(Target& target, unsigned wanted) {
     return outlast_outage(target.inode.ino, [&] {
       target.use_mount();
       const MayWaitOnMount waiting;
+      const TimeOnMount counted("a mapped file");
       return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);
     });
   }
