@@ -247,6 +247,10 @@ inline constexpr size_t kMaxMonitorConnections = 16;  // a further one displaces
 inline constexpr uint64_t kLeastMaxUndo = 1 * kMiB;
 inline constexpr uint64_t kDefaultMaxUndo = 2 * kGiB;
 inline constexpr uint64_t kDefaultClientMaxUndo = 8 * kGiB;  // of all its jobs together
+// A job may keep one checkpoint for so many processes of its user's limit. With their relays, the
+// jobs that share the client's default cap take half of that limit at most.
+inline constexpr uint64_t kProcessesPerCheckpoint = 16;
+inline constexpr uint64_t kLeastMaxCheckpoints = 16;
 inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the rest is for checkpoints
 // See wire/local/redo_log.h. The log repeats part of the journal, and some of it after a rollback.
 inline constexpr uint64_t kMaxRedoBytes = 8 * kMaxJournalBytes;

@@ -11,12 +11,11 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it needs a user of it
 LIMIT = 300
 
 
-@pytest.mark.known_bug("disk10", controls=("wait",))
 @pytest.mark.lab(leases=False)  # A leased read needs no checkpoint.
 @pytest.mark.parametrize("way", ["ahead", "wait"])
 def test_a_job_leaves_its_users_other_programs_some_processes_during_a_pause(lab, way):
-    """The cap counts only bytes. A loop that has one child at a time leaves a checkpoint and a relay for each turn, until the
-    user can start nothing else."""
+    """A loop that has one child at a time leaves a checkpoint and a relay for each turn. They are too small for the cap in
+    bytes to stop it."""
     lab.client("centre", user="0:0").plain("echo one >header")
     user = Login(lab.shared_host("farm", rtt="20ms"), 2_000_000 + 2 * os.getpid() + (way == "wait"))
     user.run("ls; cat header")
@@ -39,3 +38,16 @@ def test_a_job_leaves_its_users_other_programs_some_processes_during_a_pause(lab
     other.finish()
     lab.server(1, "resume")
     loop.finish()
+
+
+@pytest.mark.lab(leases=False)
+def test_a_job_goes_on_with_more_live_processes_than_it_may_keep_checkpoints(lab):
+    """Each reads the share, and stays until all have done so."""
+    crowd = LIMIT // 5
+    lab.client("centre", user="0:0").plain("echo one >header")
+    user = Login(lab.shared_host("farm", rtt="20ms"), 20_000_000 + os.getpid())
+    job = user.start(f"exec 3<&0; for turn in {{1..{crowd}}}; do (read word <header; echo $word; read <&3) & done; wait",
+                     "prlimit", f"--nproc={LIMIT}", "ahead", "run", "--", stdin=subprocess.PIPE)
+    assert [job.read_line() for _ in range(crowd)] == ["one\n"] * crowd
+    job.tell("\n" * crowd)
+    job.finish()

@@ -114,7 +114,8 @@ struct Settings {
   std::atomic<uint64_t> groups_generation, named_groups[32], more_named_groups;
   // No batch that begins after this has a guess of a call that named one.
   std::atomic<uint64_t> groups_named_at;
-  uint64_t max_undo;  // but this follows the client's other jobs
+  uint64_t max_undo;         // but this follows the client's other jobs
+  uint64_t max_checkpoints;  // likewise; 0 for any number
   Policies policies;
   bool patches_code;
   bool cannot_move_locks;  // see JobWelcome
@@ -190,6 +191,12 @@ struct PatchedCode {
 // must be listed in supervisor/start/dead_holder.cc.
 struct Job {
   uint64_t undo_bytes() const { return journal.bytes() + checkpoint_bytes; }
+  bool may_keep_checkpoints(uint64_t count) const {
+    return settings.max_checkpoints == 0 || count <= settings.max_checkpoints;
+  }
+  bool is_short_of_room() const {
+    return undo_bytes() > settings.max_undo / 2 || !may_keep_checkpoints(2 * checkpoint_count);
+  }
   // Before it falls.
   void note_undo_peak() {
     statistics.peak_undo_bytes = std::max(statistics.peak_undo_bytes, undo_bytes());
@@ -231,6 +238,7 @@ struct Job {
   std::atomic<bool> has_spare_cores;  // so a checkpoint that is taken early holds nobody up
   std::atomic<bool> has_metered_checkpoints;
   std::atomic<Time> round_trip;  // as the daemon last reported it
+  uint64_t checkpoint_count;
   uint64_t checkpoint_bytes;
   uint64_t open_checkpoint_bytes;
   uint64_t dearest_checkpoint;  // of those that the last batch boundary has made necessary

@@ -283,6 +283,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
   first_effect = 0;
   checkpoints_taken++;
   job().checkpoints.push(added);
+  job().checkpoint_count++;
   added.set_cost(cost);
   // None can go before its batch has passed, so a batch must not take much of the cap. But a batch
   // boundary on account of a few large ones would only make their processes take more.
@@ -310,6 +311,7 @@ void Process::remove_checkpoint(Checkpoint& removed) {
   }
   removed.leave_zygote();
   job().checkpoints.remove(removed);
+  job().checkpoint_count--;
   removed.set_cost(0);
   job().heap.destroy(removed);
 }

@@ -15,6 +15,7 @@
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/terminal/own_terminal.h"
+#include "run/supervisor/undo/checkpoint_cap.h"
 #include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
@@ -177,7 +178,7 @@ void Supervisor::send_closed_batches(Time now) {
     boundary = job().journal.last_boundary();
     cut.dearest_checkpoint = std::exchange(job().dearest_checkpoint, 0);
     checkpoints_.collect(now);
-    cut.is_short_of_room = job().undo_bytes() > job().settings.max_undo / 2;
+    cut.is_short_of_room = job().is_short_of_room();
     const Process* first = job().first_process;
     if (first && first->state == Process::State::running) account_.command_end = 0;
     if (first && first->state != Process::State::running && !account_.command_end)
@@ -332,6 +333,7 @@ void Supervisor::hear(const ToJob& message) {
   } else if (const auto* share = std::get_if<UndoShare>(&message)) {
     const JobLock lock;
     job().settings.max_undo = std::clamp(share->bytes, kLeastMaxUndo, options_.max_undo);
+    job().settings.max_checkpoints = checkpoint_cap(share->bytes);
     job().journal.progress.notify();
   } else if (const auto* range = std::get_if<InoRange>(&message)) {
     const JobLock lock;

@@ -161,6 +161,10 @@ Checkpoint* reserve_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
   return added;
 }
 
+bool has_most_checkpoints() REQUIRES_JOB_LOCK {
+  return !job().may_keep_checkpoints(job().checkpoint_count + 1);
+}
+
 bool complete(Checkpoint& checkpoint) {
   const Time start = checkpoint.metered_bytes ? read_clock(CLOCK_THREAD_CPUTIME_ID) : 0;
   const pid_t before = program().real_pid;
@@ -177,7 +181,7 @@ bool complete(Checkpoint& checkpoint) {
 }  // namespace
 
 Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost) {
-  if (job().undo_bytes() + cost > job().settings.max_undo) return nullptr;
+  if (job().undo_bytes() + cost > job().settings.max_undo || has_most_checkpoints()) return nullptr;
   Checkpoint& checkpoint = owner.add_checkpoint(Checkpoint::Kind::clone, cost);
   checkpoint.holds_outside = touches_outside();
   checkpoint.of_threads = program().is_threaded();
@@ -230,7 +234,9 @@ long take_checkpoint() {
     if (is_worth_cloning(memory)) {
       AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
         checkpoint = reserve_clone(memory);
-        return checkpoint ? 0 : need_progress("the cap on unconfirmed state");
+        if (checkpoint) return 0L;
+        return need_progress(has_most_checkpoints() ? "the limit on processes"
+                                                    : "the cap on unconfirmed state");
       }));
       const pid_t before = program().real_pid;
       // What the call had found out so far, such as that a fact was not contended, may be why we

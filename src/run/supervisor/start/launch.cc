@@ -17,6 +17,7 @@
 #include "run/supervisor/dying_processes.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/terminal/own_terminal.h"
+#include "run/supervisor/undo/checkpoint_cap.h"
 #include "wire/protocol/space.h"
 
 namespace ahead::run {
@@ -127,6 +128,7 @@ void fill_settings(const JobOptions& options, const JobClient& client, const Tem
       settings.lease_reader = LeaseReader{client.welcome.lease_reader};
   }
   settings.max_undo = options.max_undo;
+  settings.max_checkpoints = checkpoint_cap(kDefaultMaxUndo);
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
   job().supervisor_files.set_limit(files.rlim_cur);

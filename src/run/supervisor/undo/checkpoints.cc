@@ -62,7 +62,7 @@ void Checkpoints::read_meters(Time now) {
 }
 
 void Checkpoints::collect(Time now) {
-  const bool short_of_room = job().undo_bytes() > job().settings.max_undo / 2;
+  const bool short_of_room = job().is_short_of_room();
   const uint64_t bytes_before = job().checkpoint_bytes;
   for (Checkpoint& checkpoint : job().checkpoints) {
     Process& process = *checkpoint.process;
