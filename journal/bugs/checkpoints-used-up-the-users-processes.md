@@ -10,13 +10,14 @@ of `cat` came to rest at 3,942 processes, and one of subshells reached a limit o
 **Cause.** The counts confirm it. `reserve_checkpoint` caps only bytes, and a small process counts for about 250 KiB. `sys_clone` waits only for its own job's
 checkpoints. By reading, a cgroup's `pids.max` and the machine's `pid_max` fare the same.
 
-**Fix.** A job keeps at most one checkpoint for every 16 processes of the least of those limits, as they are when it starts. A relay of an ended process goes
+**Fix.** A job keeps at most one checkpoint for every 4 processes of the least of those limits, as they are when it starts. A relay of an ended process goes
 with its last checkpoint, so that bounds both. The number shrinks with the job's share of `max_undo`, so by default a client's jobs take half of the limit
 between them. Each may keep 16 in any case, so very many jobs under a very low limit can still reach it. At this cap a process waits just as at the one in bytes.
 
 Treating it as a process that cannot be cloned would have been shorter, but such a call does not give way to a handler of Ctrl-C.
 
-**Cost.** Under a low limit a job runs less far ahead: 256 checkpoints with `ulimit -u 4096`, and 2,048 with a `pid_max` of 32,768.
+**Cost.** Under a low limit a job runs less far ahead: 1,024 checkpoints with `ulimit -u 4096`. A first try gave even a lone job only a
+sixteenth of the limit, with which `test_relays_and_checkpoints_do_not_use_up_a_programs_pids` took 118 s.
 
 **Test.** `test_a_job_leaves_its_users_other_programs_some_processes_during_a_pause`, in
 `tests/system/test_checkpoints_and_the_process_limit.py`, and the test after it. No test sets a cgroup's limit.

@@ -247,8 +247,8 @@ inline constexpr size_t kMaxMonitorConnections = 16;  // a further one displaces
 inline constexpr uint64_t kLeastMaxUndo = 1 * kMiB;
 inline constexpr uint64_t kDefaultMaxUndo = 2 * kGiB;
 inline constexpr uint64_t kDefaultClientMaxUndo = 8 * kGiB;  // of all its jobs together
-// A job may keep one checkpoint for so many processes of its user's limit. With their relays, the
-// jobs that share the client's default cap take half of that limit at most.
+// For each kDefaultMaxUndo of its share, a job may keep one checkpoint for so many processes of its
+// user's limit. With their relays, the jobs of a client take half of that limit by default.
 inline constexpr uint64_t kProcessesPerCheckpoint = 16;
 inline constexpr uint64_t kLeastMaxCheckpoints = 16;
 inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the rest is for checkpoints

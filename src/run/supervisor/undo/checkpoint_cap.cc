@@ -39,7 +39,7 @@ uint64_t checkpoint_cap(uint64_t undo_share) {
   static const uint64_t whole =
       std::min<uint64_t>(least_limit_on_processes(), UINT32_MAX) / kProcessesPerCheckpoint;
   return std::max(kLeastMaxCheckpoints,
-                  whole * std::min(undo_share, kDefaultMaxUndo) / kDefaultMaxUndo);
+                  whole * std::min(undo_share, kDefaultClientMaxUndo) / kDefaultMaxUndo);
 }
 
 }  // namespace ahead::run
