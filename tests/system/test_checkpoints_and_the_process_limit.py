@@ -43,7 +43,7 @@ def test_a_job_leaves_its_users_other_programs_some_processes_during_a_pause(lab
 @pytest.mark.lab(leases=False)
 def test_a_job_goes_on_with_more_live_processes_than_it_may_keep_checkpoints(lab):
     """Each reads the share, and stays until all have done so."""
-    crowd = LIMIT // 5
+    crowd = LIMIT // 3
     lab.client("centre", user="0:0").plain("echo one >header")
     user = Login(lab.shared_host("farm", rtt="20ms"), 20_000_000 + os.getpid())
     job = user.start(f"exec 3<&0; for turn in {{1..{crowd}}}; do (read word <header; echo $word; read <&3) & done; wait",
