@@ -28,6 +28,12 @@ class Copies {
   void read(long& argument, size_t size) { add(argument, size, false); }
   void change(long& argument, size_t size) { add(argument, size, true); }
 
+  // Linux tells how much time is left only if it can.
+  void timeout(long& argument) {
+    auto* const theirs = reinterpret_cast<char*>(argument);
+    add(argument, sizeof(timespec), theirs && writable(theirs, sizeof(timespec)));
+  }
+
   // With its list of parts.
   void message(long& argument, bool may_change) {
     add(argument, sizeof(msghdr), may_change);
@@ -94,7 +100,7 @@ void copy_arguments(SyscallArgs& call, Copies& copies) {
   };
   switch (call.number) {
     case SYS_ppoll:
-      copies.change(a[2], kTime), copies.read(a[3], kMask);
+      copies.timeout(a[2]), copies.read(a[3], kMask);
       [[fallthrough]];
     case SYS_poll:
       return copies.change(a[0], count(1, Thread::kScratchBytes / sizeof(pollfd)) * sizeof(pollfd));
@@ -102,7 +108,7 @@ void copy_arguments(SyscallArgs& call, Copies& copies) {
     case SYS_pselect6:
       for (const int set : {1, 2, 3})
         copies.change(a[set], (count(0, kMaxDescriptors) + 63) / 64 * kMask);
-      return copies.change(a[4], kTime);
+      return copies.timeout(a[4]);
     case SYS_epoll_pwait2:
       copies.read(a[3], kTime);
       [[fallthrough]];

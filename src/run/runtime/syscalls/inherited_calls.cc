@@ -64,14 +64,6 @@ void limit_count(SyscallArgs& call, long bytes) {
   if (call.number == SYS_splice || call.number == SYS_copy_file_range) call.arguments[4] = bytes;
 }
 
-long open_again(int fd, int extra_flags) {
-  Path path;
-  set_path_by_inode(path, ino_on_share(descriptor(fd)));
-  const long flags = sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC | O_PATH);
-  const MayWaitOnMount waiting;
-  return open_own(path.c_str(), static_cast<int>(flags) | extra_flags);
-}
-
 // The part of a dead description's file that is one call's to read or write.
 class Claim {
  public:
@@ -172,6 +164,14 @@ long call_on_inherited(const SyscallArgs& call, std::string_view roles, MakeCall
       return InheritedCall(call, roles.substr(0, i), make_call).run();
   }
   return make_call(call);
+}
+
+long open_again(int fd, int extra_flags) {
+  Path path;
+  set_path_by_inode(path, ino_on_share(descriptor(fd)));
+  const long flags = sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC | O_PATH);
+  const MayWaitOnMount waiting;
+  return open_own(path.c_str(), static_cast<int>(flags) | extra_flags);
 }
 
 long revive_inherited_log(int fd) {

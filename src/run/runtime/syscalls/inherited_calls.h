@@ -17,6 +17,9 @@ using MakeCall = long (*)(const SyscallArgs&);
 // saved when this returns.
 long call_on_inherited(const SyscallArgs& call, std::string_view roles, MakeCall make_call);
 
+// Opens a stand-in, which the caller must close.
+long open_again(int fd, int extra_flags);
+
 // Before a program that knows nothing of this gets the descriptor. One in append mode needs no
 // offset, and so is replaced by one on the new mount.
 long revive_inherited_log(int fd);

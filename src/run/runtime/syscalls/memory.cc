@@ -7,6 +7,7 @@
 #include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/mm/patch.h"
+#include "run/runtime/syscalls/inherited_calls.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/options.h"
@@ -18,6 +19,7 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mounts.h"
 #include "run/runtime/vfs/path.h"
+#include "run/state/mount_errors.h"
 
 namespace ahead::run {
 namespace {
@@ -369,6 +371,13 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
       AHEAD_PASS(wait_until_files_committed("mapping an inherited file"));
     if (struct stat status; is_inherited_from_share(file))
       AHEAD_PASS(catch_up_inherited(fd, status));
+    if (!is_shared && is_inherited_from_share(file) && is_on_former_mount(fd)) {
+      const long opened = open_again(fd, 0);
+      AHEAD_PASS(opened);
+      const OwnedFd live(opened);
+      return map_untracked(
+          syscall_args(SYS_mmap, address, length, protection, flags, live.get(), offset), file);
+    }
   }
   if (file.kind == Kind::share) {
     if (protection & PROT_EXEC && has_option(file.mount, ShareMount::kNoExec)) return -EPERM;

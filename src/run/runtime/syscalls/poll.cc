@@ -236,11 +236,11 @@ long sys_pselect6(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, time
 
 long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeval* timeout) {
   if (!timeout) return sys_pselect6(count, in, out, urgent, nullptr, nullptr);
-  if (!writable(timeout)) return -EFAULT;
+  if (!readable(timeout)) return -EFAULT;
   timespec left{timeout->tv_sec + timeout->tv_usec / 1'000'000,
                 timeout->tv_usec % 1'000'000 * 1000};
   const long result = sys_pselect6(count, in, out, urgent, &left, nullptr);
-  *timeout = {left.tv_sec, left.tv_nsec / 1000};
+  if (writable(timeout)) *timeout = {left.tv_sec, left.tv_nsec / 1000};
   return result;
 }
 
