@@ -14,7 +14,7 @@ jobs pass the test.
 **Cause.** From reading: `mapped_apart()` (`wire/protocol/locks.cc`) needs both locks to have `kMapped`, which is set only if the file is mapped when the lock
 is asked for. A later `mmap` changes nothing. Only SQLite's byte 128 is treated specially. Pages are saved whole.
 
-**Fix.** First in the sequencer (`server/sequencer/mapped_locks.h`).
+**Fix.** In part, all in the sequencer (`server/sequencer/mapped_locks.h`).
 
 - A marked lock keeps out another machine's first lock on any part of the file. LMDB's first opener weakens its lock after it has mapped the file, which marks it.
 - A shared lock that joins a marked one on its machine is marked too, since LMDB's later openers may never lock again. No mount may begin to keep a lock beside a marked one.
@@ -23,19 +23,22 @@ is asked for. A later `mmap` changes nothing. Only SQLite's byte 128 is treated 
 
 **Cost.** LMDB serves one machine at a time, or one user of a shared host. A program that never maps the file also waits for another machine's mapper.
 
-**The rest of the fix.** A holder that has not asked for a lock since it mapped the file has no mark, and a lock that another machine had before the mark does not conflict, since two SQLite connections would
-then refuse each other. So once parts of a file are locked on a machine, its mount copies each page as it gives it, and saves only the bytes that differ (`client/fuse/user_pages.h`, which did so for a shared host).
-After a refusal the copy is forgotten, or the same store would seem to be none.
+**An attempt that was undone.** A holder that has not asked for a lock since it mapped the file has no mark, and a lock that another machine had before the mark does not conflict, since two SQLite connections would
+then refuse each other. So once parts of a file were locked on a machine, its mount copied each page as it gave it, and saved only the bytes that differed (`client/fuse/user_pages.h`, which does so for a shared host).
+After a refusal the copy was forgotten, or the same store would seem to be none.
 
-**What that cost.** Each run of changed bytes is a write of its own, and one page's may go in two batches. The file's pages are dropped whenever its user has over 32 MiB of copies.
+**What that cost.** Each run of changed bytes was a write of its own, and one page's could go in two batches. The file's pages were dropped whenever its user had over 32 MiB of copies.
 In one run each, `msync` of 4 MiB took 0.19 s with such a lock and 0.12 s without, or 1.27 s and 0.13 s if every eighth byte had changed. The test of 1,500 SQLite commits in WAL mode took 111 s and 116 s,
 against 79 s at f3797b30, on a busy machine. It is not known how much of that is this fix's.
 
-**What remains.** An election within those 10 s forgets the loss.
+**Why it was undone.** It [mixed a store with a colleague's write](a-store-was-mixed-with-a-colleagues-earlier-write.md), [left a file's time](a-locked-files-store-of-the-same-bytes-left-its-time.md)
+and [stalled on small numbers](a-locked-files-stores-were-saved-byte-by-byte.md). Saving the locked ranges whole and comparing the rest was weighed, but not built: all three would stay for stores outside those ranges.
+No comparison tells a byte that was left alone from one that was stored with its old value. Leaving out only the ranges that other machines have locked may work, but the mount is not told of them.
+
+**What remains.** In the two cases that have no mark or no conflict, stores to one page from two machines can undo each other. An election within those 10 s forgets the loss.
 
 **What was weighed.** Marking the lock at the first page does nothing if both machines lock before either maps. FUSE tells of no `mmap`, and a READ that took a lock would hold a page for which another taker's drop waits.
-Files without such locks keep whole pages: nothing refreshes those before a store, so a byte that equals the stale one would be left out.
 
-**Test.** `tests/system/test_locks_beside_mappings.py`, also with LMDB itself.
+**Test.** `tests/system/test_locks_beside_mappings.py`, also with LMDB itself. Its expected failures show what remains.
 
 **Wrong guesses.** Python's `lmdb` seemed to show that LMDB is safe. It begins a read as it opens a database, whose lock is refused on the second machine.

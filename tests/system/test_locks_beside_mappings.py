@@ -53,16 +53,18 @@ os.fsync(file), waited or pause()""")
     assert centre.plain("cat table").output == "AAAABBBB"
 
 
+@pytest.mark.known_bug("keep4", race=True)
 @each_way
 def test_two_machines_keep_both_records_if_neither_has_locked_since_it_mapped_their_page(lab, how):
     test_two_machines_that_lock_their_own_records_of_a_mapped_page_keep_both(lab, how, "locked_first")
 
 
+@pytest.mark.known_bug("keep4", race=True)
 @each_way
 @pytest.mark.parametrize("other", [f"{MAP}; {STORE}", WRITE], ids=["stores", "writes"])
 @pytest.mark.parametrize("size", ["8", "80M"])
 def test_two_machines_keep_both_records_if_both_lock_before_either_maps(lab, how, other, size):
-    """P12. The larger file has more pages than are copied."""
+    """P12. The larger file has more pages than could be copied."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain(f"printf -- -------- >table; truncate -s {size} table")
     second = start_paused(centre, how, f'at, record = 4, b"BBBB"\n{OPEN}\n{LOCK}\npause()\n{other}\nos.fsync(file)')

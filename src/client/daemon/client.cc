@@ -112,9 +112,6 @@ class Daemon final : public Client {
   }
   void note_read_for_jobs() override { engine_.leases().note_read_on_mount(); }
   GivenPages* given_pages() override { return engine_.leases().given_pages(); }
-  bool do_jobs_lock_parts_of(Ino file) override {
-    return jobs_.mapped_files().do_jobs_lock_parts_of(file);
-  }
   void serve_job(Fd socket, pid_t peer) override {
     asio::post(io_, [this, socket = std::move(socket), peer]() mutable {
       jobs_.serve({io_, asio::local::stream_protocol(), socket.release()}, peer);

@@ -67,8 +67,6 @@ class Client {
   virtual void note_lost_pages(Ino file, int error) = 0;
   virtual void note_read_for_jobs() = 0;  // see LeaseTable::read_on_mount_at
   virtual GivenPages* given_pages() = 0;  // null if there was no memory for it
-  // Whether a job has lately asked for a lock on part of the file.
-  virtual bool do_jobs_lock_parts_of(Ino file) = 0;
   // A connection from one of this user's processes, `peer`, to a shared host's socket.
   virtual void serve_job(Fd socket, pid_t peer) = 0;
 

@@ -6,8 +6,6 @@
 namespace ahead::client {
 namespace {
 
-constexpr size_t kRememberedLockedFiles = 1 << 16;  // and as many again before those
-
 const Mutation* overwriting(const Step& step) {
   const auto* change = std::get_if<Mutation>(&step);
   return change && change->changes_bytes() && !change->is_append() ? change : nullptr;
@@ -41,26 +39,11 @@ bool MappedFiles::try_to_close(Ino file) {
   return files_.at(file).is_closed = true;
 }
 
-void MappedFiles::note_lock(const Mutation& lock) {
-  if (lock.offset == 0 && lock.length == 0) return;
-  const std::lock_guard guard(locked_mutex_);
-  if (locked_in_parts_.size() == kRememberedLockedFiles)
-    locked_earlier_ = std::exchange(locked_in_parts_, {});
-  locked_in_parts_.insert(lock.ino);
-}
-
-bool MappedFiles::do_jobs_lock_parts_of(Ino file) {
-  const std::lock_guard guard(locked_mutex_);
-  return locked_in_parts_.contains(file) || locked_earlier_.contains(file);
-}
-
 MappedFiles::Changes MappedFiles::note_sending(const Batch& batch) {
   Changes changes;
   for (StepReader reader(batch.steps); const Step* step = reader.next();) {
     if (const Mutation* change = overwriting(*step))
       changes[change->ino] = change->has(Mutation::kUnfinished);
-    if (const auto* lock = std::get_if<Mutation>(step); lock && lock->verb == Verb::lock)
-      note_lock(*lock);
   }
   for (const auto& [file, is_unfinished] : changes) unjudged_.insert(file);
   return changes;

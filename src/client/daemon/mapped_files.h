@@ -10,7 +10,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <vector>
 
@@ -33,7 +32,6 @@ class MappedFiles {
   using Changes = std::map<Ino, bool>;
   Changes note_sending(const Batch& batch);
   void note_verdict(const Changes& changes, bool has_passed);
-  bool do_jobs_lock_parts_of(Ino file);  // for any thread
   bool would_be_undone(const Step& step) const;
   // The files whose stores must be saved before the step: it reads one, or gives one a new path or
   // time.
@@ -50,10 +48,7 @@ class MappedFiles {
   };
 
   void forget_abandoned_writes();
-  void note_lock(const Mutation& lock);
 
-  std::mutex locked_mutex_;
-  std::set<Ino> locked_in_parts_, locked_earlier_;
   std::map<Ino, File> files_;
   std::multiset<Ino> unjudged_;
   // Those whose last part has yet to pass, each with the time of its latest. Any part may expire,

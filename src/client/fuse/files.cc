@@ -58,7 +58,7 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   }
   AHEAD_TRY(length);
   if (fills_pages) {
-    pages.has_read(offset, {buffer.get(), *length}, may_miss_change);
+    pages.has(offset, {buffer.get(), *length}, may_miss_change);
     pages.has_zeros({offset + *length, offset + size});
   }
   if (*length < size && file->lock_owner == 0)
@@ -71,7 +71,6 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   }
   if (pages.are_read_by_jobs) request.mount.share.client().note_read_for_jobs();
   request.reply(fuse_reply_buf, buffer.get(), *length);
-  if (fill) pages.keep_to_limit(request.mount, *(*handle)->inode);
   return {};
 }
 
@@ -144,8 +143,7 @@ Lineage lineage_of_writer(Handle& handle) {
 Status take_write(Request& request, Handle& handle, Write write,
                   const std::optional<WriteCall>& call, const Guards& guards) {
   OpenInode& file = *handle.inode;
-  if (!request.mount.host && !file.pages.copies_all())
-    return file.write(request, std::move(write), call, guards);
+  if (!request.mount.host) return file.write(request, std::move(write), call, guards);
   const uint64_t offset = write.offset;
   const std::string bytes = std::move(write.data);
   const ByteRange whole{offset, offset + bytes.size()};
@@ -159,7 +157,7 @@ Status take_write(Request& request, Handle& handle, Write write,
     write.data = bytes.substr(part.from - offset, part.to - part.from);
     AHEAD_TRY(file.write(request, write, call, guards));
   }
-  file.pages.has_written(offset, bytes, write.paged);
+  file.pages.has(offset, bytes);
   return {};
 }
 
@@ -332,7 +330,6 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
   if (guard) dropping.valid() ? dropping.get() : drop();
   guard.reset();
-  if (!(*handle)->direct && !file->writepage) inode.pages.keep_to_limit(mount, inode);
   inode.end_unseen_calls([&] {
     if (request.mount.self_access.ask_between_writes(inode.ino())) return;
     // The mount point has been moved or covered, so time must tell.

@@ -224,9 +224,6 @@ Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, s
     lock.flags = Mutation::kMapped;
     (*handle)->inode->locked_while_mapped = true;
   }
-  if (partial && (*handle)->writes && lock.mode != F_UNLCK &&
-      (*handle)->inode->pages.begin(request.mount.copied_page_bytes, true))
-    request.mount.handles.forget_pages(lock.ino);
   if (waits) lock.flags |= Mutation::kWaits;
   if (lock.mode != F_UNLCK) lock.flags |= kAsksAgainForKeeper;
   AHEAD_TRY(take(request, *file, lock, waits));

@@ -145,12 +145,9 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
     file.keep_cache = !through.program || through.program == inode.content_version;
     return handle->id;
   }
-  if (handle->reads && handle->writes) {
-    const bool is_locked = request.mount.share.client().do_jobs_lock_parts_of(inode.ino);
-    if ((request.mount.host || is_locked) &&
-        handle->inode->pages.begin(request.mount.copied_page_bytes, is_locked))
-      handles.forget_pages(inode.ino);
-  }
+  if (request.mount.host && handle->reads && handle->writes &&
+      handle->inode->pages.begin(request.mount.copied_page_bytes))
+    handles.forget_pages(inode.ino);
   handle->drop = handles.check_pages(inode);
   file.keep_cache = !handle->drop && !request.is_self_access();
   file.noflush = request.is_self_access() && SelfAccess::can_skip_flush;

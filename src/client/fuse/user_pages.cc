@@ -29,10 +29,9 @@ UserPages::~UserPages() {
   if (!copies_.empty()) *copied_bytes_of_user_ -= copies_.size() * kPage;
 }
 
-bool UserPages::begin(std::atomic<size_t>& copied_bytes_of_user, bool copies_all) {
+bool UserPages::begin(std::atomic<size_t>& copied_bytes_of_user) {
   const std::lock_guard lock(mutex_);
-  const bool is_first = !std::exchange(copied_bytes_of_user_, &copied_bytes_of_user);
-  return (copies_all && !copies_all_.exchange(true)) || is_first;
+  return !std::exchange(copied_bytes_of_user_, &copied_bytes_of_user);
 }
 
 void UserPages::will_have(ByteRange range) {
@@ -48,21 +47,13 @@ UserPages::Page& UserPages::add_copy(uint64_t page) {
   return copy->second;
 }
 
-void UserPages::has_read(uint64_t offset, std::string_view bytes, bool may_miss_change) {
-  if (may_miss_change) is_stale_ = true;
-  has(offset, bytes, may_miss_change || copies_all_ ? 1 : SIZE_MAX);
-}
-
-void UserPages::has_written(uint64_t offset, std::string_view bytes, bool paged) {
-  has(offset, bytes, paged && copies_all_ ? kPage : SIZE_MAX);
-}
-
-void UserPages::has(uint64_t offset, std::string_view bytes, size_t enough) {
+void UserPages::has(uint64_t offset, std::string_view bytes, bool copies) {
   const std::lock_guard lock(mutex_);
   if (!copied_bytes_of_user_) return;
+  if (copies) is_stale_ = true;
   while (!bytes.empty()) {
     const size_t length = std::min<size_t>(bytes.size(), kPage - offset % kPage);
-    if (length >= enough || copies_.contains(offset / kPage))
+    if (copies || copies_.contains(offset / kPage))
       bytes.copy(&add_copy(offset / kPage)[offset % kPage], length);
     offset += length;
     bytes.remove_prefix(length);
@@ -84,16 +75,6 @@ void UserPages::has_lost(ByteRange range) {
   for (uint64_t page = range.from / kPage; page * kPage < range.to; page++) {
     if (copies_.erase(page) > 0) *copied_bytes_of_user_ -= kPage;
   }
-}
-
-void UserPages::keep_to_limit(MountState& user, OpenInode& file) {
-  if (!copies_all_ || user.copied_page_bytes <= kCopiedPageBytesOfUser) return;
-  // A drop must free more than one fault reads ahead, or that fault would never end.
-  if (const std::lock_guard lock(mutex_); copies_.size() * kPage < kCopiedPageBytesOfUser / 4)
-    return;
-  if (is_shrinking_.exchange(true)) return;
-  drop(user, file, nullptr);
-  is_shrinking_ = false;
 }
 
 std::vector<ByteRange> UserPages::stores_in(MountState& mount, OpenInode& file, uint64_t offset,

@@ -1,13 +1,9 @@
-// Keeps the users of a shared host, and machines that lock their own parts of a file, from
-// overwriting each other's changes to one page.
+// Keeps the users of a shared host from overwriting each other's stores to one page.
 //
 // Each has pages of their own (user_nodes.h), and the kernel saves a page whole, with the old
 // bytes around those that were stored. So before one user changes a file, the pages that another
 // may have mapped are copied as that user was given them. Of such a page, only the bytes that
-// differ from the copy are saved.
-//
-// Another machine gives no warning. So once parts of a file are locked, each page is copied as it
-// is given. Otherwise nothing is copied unless two users write to one file.
+// differ from the copy are saved. Nothing is copied unless two users write to one file.
 #pragma once
 
 #include <array>
@@ -35,19 +31,15 @@ class UserPages {
  public:
   ~UserPages();
 
-  // True the first time, and the first with `copies_all`. The kernel must then drop its pages.
-  bool begin(std::atomic<size_t>& copied_bytes_of_user, bool copies_all);
-  bool copies_all() const { return copies_all_; }
+  // True the first time. The kernel must then drop the pages that it has.
+  bool begin(std::atomic<size_t>& copied_bytes_of_user);
   // Comes before the kernel's pages are filled, by a read or by the user's own write.
   void will_have(ByteRange range);
-  // These come afterwards. `paged` is as in Write.
-  void has_read(uint64_t offset, std::string_view bytes, bool may_miss_change);
-  void has_written(uint64_t offset, std::string_view bytes, bool paged);
+  // Comes afterwards. With `copies`, also those pages are copied that had not been.
+  void has(uint64_t offset, std::string_view bytes, bool copies = false);
   void has_zeros(ByteRange range);
   // These pages could not be saved after all, so the next try is to save them whole.
   void has_lost(ByteRange range);
-  // Drops the pages if there are too many copies. The kernel must not be waiting for the caller.
-  void keep_to_limit(MountState& user, OpenInode& file);
   // The parts to save, of pages that the kernel writes back.
   std::vector<ByteRange> stores_in(MountState& mount, OpenInode& file, uint64_t offset,
                                    std::string_view pages);
@@ -65,8 +57,6 @@ class UserPages {
 
   void copy(OpenInode& file, ByteRange range, size_t most_bytes_of_user);
   Page& add_copy(uint64_t page);
-  // A page that has no copy gets one if `bytes` has at least `enough` of it.
-  void has(uint64_t offset, std::string_view bytes, size_t enough);
   // Has the kernel save and drop the pages, so that their copies can go. It waits for their
   // write-back, which then must not wait for that of `changer`'s.
   void drop(MountState& user, OpenInode& file, const UserPages* changer);
@@ -77,7 +67,6 @@ class UserPages {
   std::map<uint64_t, Page> copies_;
   std::atomic<int> changes_under_way_ = 0;
   std::atomic<bool> is_stale_ = false;  // another user has changed a page that it has
-  std::atomic<bool> copies_all_ = false, is_shrinking_ = false;
   int drops_under_way_ = 0;
 };
 
