@@ -20,6 +20,12 @@ new testers, all of them models, have found since.
 | Upgrades from 0.3.0 and 0.2.0 | c05344ed | | 1 | 2 | 2 | 4 |
 | The fixes of locks, watchers and outages of one group | bfa7763d | 1 | | 3 | 1 | 5 |
 | The fixes of busy files, mappings, processes and stops | bfa7763d to 65a6b42d | | | 3 | 5 | 7 |
+| Several groups, one of them down; old and empty disks; a record | f3797b30 | 1 | | 3 | 7 | 2 |
+| Shared hosts and rights; terminals and signals | f3797b30 | | 4 | 4 | 2 | |
+| Backup, restore, import and export, interrupted | f3797b30 | 4 | 4 | 2 | 4 | 1 |
+| The fixes of the loader, inherited files, groups and keys | deb3428a | | | 5 | 2 | 4 |
+| The fixes of folders' locks, mappings and shared hosts | deb3428a | 1 | | 4 | 2 | 7 |
+| The fixes of the tools and the sequencer; a record | deb3428a | | 1 | | 5 | 3 |
 
 The tester of upgrades also met [a bug of the check itself](bugs/a-check-removed-the-machines-etc.md). Nothing has run on Linux 6.1 or through NFS since then.
 
@@ -47,7 +53,10 @@ which dies with its daemon, and a job is promised to outlast that.
 | | The same, from 0.3.0, on overloaded cores | | 2,955 | | 9, of which 8 hangs, not traced |
 | | That seed alone | | 15,625 | | A bystander, perhaps of known22 |
 | | `./dev history`, with kills and stops of daemons that no longer excuse jobs | 2201 | 57,475 | 194 | 8 bystanders, 2 like rerun5, and an `EACCES` in `$TMPDIR` |
-| ec6f3d84 | The recorder, ten minutes | 92001 | 96,695 | 483 | 15 of one version with two times, and 2 of one unreported change of a time; not traced |
+| ec6f3d84 | The recorder, ten minutes | 92001 | 96,695 | 483 | 15 of one version with two times, and 2 of one unreported change of a time. The first is carry1, and the second was made by a process that had outlived its command |
+| f3797b30 | The recorder, with groups down and old disks, four runs | 91401 to 91403, 91406 | 96,062 | 825 | 1 of carry1, down11, and a fault of its harness |
+| | `./dev history --harsh` | 91404 | 27,540 | 171 | 2 bystanders: down10, and one not traced |
+| deb3428a | The recorder, ten minutes | 771903 | 38,646 | 426 | 2 of a write that was saved after its `ahead shell` had ended, and a job that failed as its daemon was killed; not traced |
 
 Violations were traced by their symptoms. Of the acceptance check's seven promises, six held on 83594aa0. Its storm failed in two runs of four, and in three of four on 00b2a39c, by late bystanders at
 loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run. Three storms of 3,300 processes on 00b2a39c each rolled back exactly the 301 that they should.

@@ -9,8 +9,9 @@ too, and gives `EIO` once an outage outlasts the client's `patience`.
 **Cause.** By reading: the runtime's `statfs` waits for the job's steps to be confirmed, then makes the call on the mount, and hands its error to the
 program. With nothing to confirm, as under a lease or by descriptor, it meets the fault there.
 
-**Fix.** None yet. Start the call over after such an error, once the daemon and the servers are back, or ask over the daemon's socket. It changes
-nothing, so that is safe.
+**Fix.** It was ended with the same fault of a job's reads of extended attributes: both now wait for the next daemon, and out an outage.
+
+**Cost.** None.
 
 **Test.** `tests/system/test_free_space_through_faults.py`.
 

@@ -7,7 +7,6 @@ from harness import PYTHON, eventually
 from harness.stale import await_rest
 
 
-@pytest.mark.known_bug("down11", controls=("control",))
 @pytest.mark.parametrize("fault", ["restart", "long_outage", "control"])
 def test_a_jobs_statfs_waits_out_a_fault(lab, fault):
     """P16, P186, P187: the call is made on the mount, whose error goes to the program. The control has only a short cut."""

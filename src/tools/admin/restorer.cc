@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "fs/blocks.h"
 #include "fs/content/walk.h"
+#include "tools/transfer/lists.h"
 #include "wire/protocol/xattrs.h"
 
 namespace ahead::tools {
@@ -99,7 +100,10 @@ Inode Restorer::as_wall(Inode folder) {
   const bool is_alike = has_same_list && later.uid == folder.uid && later.gid == folder.gid;
   const uint32_t passers = (is_alike ? later.mode : later.mode_without_list()) & kPassers;
   if (passers == kPassers || (is_alike && !(folder.mode & kPassers & ~passers))) return folder;
-  folder.mode &= ~(S_IRWXG | S_IRWXO) | (is_alike ? later.mode : 0);
+  if (list != lists_above_.end() && later.uid == folder.uid && later.gid == folder.gid &&
+      !may_grant_more(list_under(folder.mode, lists_[folder.ino].access), list_under(later.mode, list->second.access)))
+    return folder;
+  folder.mode &= ~(S_IRWXG | S_IRWXO) | (has_same_list && later.gid == folder.gid ? later.mode : 0);
   if (later.uid != folder.uid) folder.uid = 0;
   progress_.warn(
       path->second +

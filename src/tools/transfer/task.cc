@@ -1,5 +1,7 @@
 #include "tools/transfer/task.h"
 
+#include "tools/transfer/staging.h"
+
 #include "tools/transfer/source_mounts.h"
 
 namespace ahead::tools {
@@ -41,7 +43,11 @@ Result<Amount> measure(Task& task) {
       if (task.is_excluded(entry) || task.is_snapshots(entry)) continue;
       task.progress.advance({1, bytes_in(entry.inode)});
       if (!entry.inode.is_folder()) continue;
-      const TreeEntry* const copy = copies[entry.name()];
+      const TreeEntry* copy = copies[entry.name()];
+      if (copy && !copy->inode.is_folder()) {
+        const auto staged = copies.find(staging_name_of_folder(entry));
+        if (staged != copies.end()) copy = staged->second;
+      }
       folders.push_back(copy && copy->inode.is_folder() ? Pair{entry, *copy}
                                                         : Pair{entry, {}, true});
     }

@@ -261,6 +261,7 @@ class Pass {
     };
     for (const std::string& path : extras_)
       AHEAD_TRY(progress_.absorb(task_.surplus.remove(path, remove)));
+    std::ranges::reverse(other_kinds_);  // what lies in a staged folder goes by its present path
     for (Making& one : other_kinds_) {
       if (one.old && one.source.inode.is_folder()) {
         has_moved_folders_ = true;
@@ -354,6 +355,7 @@ class Pass {
     if (file.old && !options_.dry_run) other_kinds_.push_back(file);
     if (!file.is_new && !options_.verify_only)
       AHEAD_TRY(rights_.close_before_filling(source, file.copy));
+    if (options_.dry_run && present) file.copy = *present;
     folders_.push_back(file);
     unfinished_folders_.push_back(file);
     return {};

@@ -174,6 +174,8 @@ bool is_as_good_as_new(const Target& target, int flags) {
   const bool only_appends =
       (flags & (O_ACCMODE | O_TRUNC)) == O_WRONLY && flags & open.flags() & O_APPEND;
   if (S_ISREG(target.status.st_mode) && !only_appends) return false;
+  // A shell passes it on. Any other program may well poll it, or give it flags of its own.
+  if (flags & O_CLOEXEC && S_ISFIFO(target.status.st_mode)) return false;
   if ((flags & O_ACCMODE) == O_RDWR && !open.may_read()) return false;
   return writes(flags) ? open.may_write() : open.may_read();
 }

@@ -1,0 +1,26 @@
+"""Pipes that a job has opened a second time."""
+import os
+
+from controls import job_or_waiting
+from guess_rig import guessing_python
+
+
+@job_or_waiting
+def test_a_reopened_pipe_stays_in_its_epoll_set_when_it_is_made_nonblocking(lab, flags):
+    """P1, P27."""
+    lab.client("office").run(guessing_python(lab, """file, events = os.open("/dev/stdout", os.O_WRONLY), select.epoll()
+events.register(file, 0), os.set_blocking(file, False)
+events.modify(file, select.EPOLLOUT), events.unregister(file)"""), *flags)
+
+
+@job_or_waiting
+def test_a_reopened_fifo_that_is_made_nonblocking_tells_of_its_end(lab, flags):
+    """P1, P15. An event loop would wait for ever."""
+    os.mkfifo(fifo := lab.scratch / "fifo")
+    writer, reader = os.open(fifo, os.O_RDWR), os.open(fifo, os.O_RDONLY)
+    job = lab.client("office").start(guessing_python(lab, """file = os.open("/dev/stdin", os.O_RDONLY)
+pause(), os.set_blocking(file, False)
+print(select.select([file], [], [], 1)[0] == [file])"""), *flags, stdin=reader)
+    assert job.read_line() == "ready\n"
+    os.close(writer), os.close(reader)
+    assert job.finish().output == "True\n"
