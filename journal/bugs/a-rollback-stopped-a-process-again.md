@@ -13,3 +13,5 @@ Continuing every clone would have given handlers a `SIGCONT` that nobody sent.
 **Cost.** Two reads of `/proc` for each process that goes back.
 
 **Test.** `test_a_process_that_has_been_continued_does_not_stop_again_at_a_rollback`.
+
+**A first version** continued the clone of a process that had ended on a guess too. Ctrl-Z then did nothing to such a command, which an older test caught.

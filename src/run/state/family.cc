@@ -124,7 +124,7 @@ bool Processes::finish_birth(Process& child) {
   child.being_born = false;
   const bool was_made = child.pid || child.real_pid;
   name(child);
-  const bool goes = !was_made || (child.real_pid && is_misnamed(child));
+  const bool goes = !was_made || (child.real_pid && child.is_misnamed);
   if (!goes) return true;
   if (child.real_pid) sys(SYS_kill, child.real_pid, SIGKILL);
   end_vfork(child);
@@ -178,6 +178,7 @@ void Processes::name(Process& newborn) {
   pid_t pid = newborn.real_pid ? newborn.real_pid : kPidLimit;
   while (is_in_use(pid)) pid = pid < kPidLimit ? pid + kPidLimit : pid + 1;
   newborn.pid = pid;
+  newborn.is_misnamed = newborn.is_forked && pid != newborn.real_pid;
   by_pid_.add(pid, newborn);
   if (newborn.real_pid) by_real_pid_.add(newborn.real_pid, newborn);
 }

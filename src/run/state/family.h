@@ -73,10 +73,6 @@ class Processes {
   void set_real_pid(Process& process, pid_t real_pid) REQUIRES_JOB_LOCK;
   // A thread goes by an id that the kernel has taken back, until its process ends or is resumed.
   void keep_thread_id(const Process& process, pid_t id) REQUIRES_JOB_LOCK;
-  // The kernel has given a forked child a pid that the job still uses. It never runs the program.
-  static bool is_misnamed(const Process& child) {
-    return child.pid >= kPidLimit && child.is_forked;
-  }
   // Its parent has returned from clone, or died. False if the child has had to go.
   bool finish_birth(Process& child) REQUIRES_JOB_LOCK;
   // The launcher of a plain program takes the place of its real process, which becomes its relay.

@@ -260,6 +260,8 @@ struct Process {
   LastSettings last_settings;
   OwnSettings own_settings;
   bool is_forked = false;  // and not spawned in its parent's memory
+  // The kernel has given a forked child a pid that the job still uses. It never runs the program.
+  bool is_misnamed = false;
   rusage usage{};
   rusage children_usage{};
   WriterStamp life;

@@ -101,7 +101,8 @@ Inode Restorer::as_wall(Inode folder) {
   const uint32_t passers = (is_alike ? later.mode : later.mode_without_list()) & kPassers;
   if (passers == kPassers || (is_alike && !(folder.mode & kPassers & ~passers))) return folder;
   if (list != lists_above_.end() && later.uid == folder.uid && later.gid == folder.gid &&
-      !may_grant_more(list_under(folder.mode, lists_[folder.ino].access), list_under(later.mode, list->second.access)))
+      !may_grant_more(list_under(folder.mode, lists_[folder.ino].access),
+                      list_under(later.mode, list->second.access)))
     return folder;
   folder.mode &= ~(S_IRWXG | S_IRWXO) | (has_same_list && later.gid == folder.gid ? later.mode : 0);
   if (later.uid != folder.uid) folder.uid = 0;

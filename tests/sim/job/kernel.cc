@@ -342,8 +342,6 @@ long Kernel::dispatch(long number, const Arguments& arguments) {
       return send_signal(pid, static_cast<int>(c), pointer<siginfo_t>(d));
     case SYS_rt_sigtimedwait:
       return take_signal(*pointer<uint64_t>(a), pointer<siginfo_t>(b), pointer<timespec>(c));
-    case SYS_rt_sigsuspend:  // only with every signal blocked, until it is killed
-      return sleep(kSecond), -EINTR;
     case SYS_rt_sigpending:
       return *pointer<uint64_t>(a) = pending_signals(running_pid()), 0;
     case SYS_rt_sigprocmask:

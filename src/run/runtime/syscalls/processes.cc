@@ -153,7 +153,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   forget_other_threads();
   thread().used_before = 0;
   begin_child();
-  while (Processes::is_misnamed(*child)) sys(SYS_rt_sigsuspend, &kAllSignals, sizeof kAllSignals);
+  while (child->is_misnamed) sys(SYS_rt_sigsuspend, &kAllSignals, sizeof kAllSignals);
   thread().clear_tid = flags & CLONE_CHILD_CLEARTID ? child_tid : nullptr;
   if (starts_again) {
     sys(SYS_set_tid_address, thread().clear_tid);

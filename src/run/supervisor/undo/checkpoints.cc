@@ -8,7 +8,6 @@
 #include "run/policy/checkpoints.h"
 #include "run/supervisor/command_news.h"
 #include "run/supervisor/start/region.h"
-#include "run/supervisor/stops.h"
 #include "run/supervisor/threads.h"
 #include "run/supervisor/undo/signal_harvest.h"
 
@@ -29,15 +28,6 @@ Usage usage_of(pid_t pid) {
               &minor, &major);
   std::sscanf(memory->c_str(), "%*u %lu %lu", &resident, &shared);
   return {minor + major, (resident - shared) * kPage};
-}
-
-// A stop of its group reaches a clone too, but a SIGCONT for the process alone does not. A stop
-// signal that the program has handled, ignores or has yet to take is the clone's to deal with.
-void continue_if_left_stopped(const Process& process, pid_t clone) REQUIRES_JOB_LOCK {
-  uint64_t stops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
-  stops &= ~(process.dispositions.ignored | process.dispositions.caught);
-  for (const auto& one : process.queued) stops &= ~bit_of(one.info.si_signo);
-  if (pending_signals(clone) & stops || is_stopped(clone)) ::kill(clone, SIGCONT);
 }
 
 }  // namespace
@@ -134,7 +124,6 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   job().processes.note_group(process);
   publish_command();
 
-  if (!(signals & bit_of(SIGSTOP))) continue_if_left_stopped(process, pid);
   if (process.signals_logged || !process.queued.empty())
     process.signals_in_checkpoint = pending_signals(pid);
   process.stops_again = process.is_stopped && signals & bit_of(SIGSTOP);

@@ -9,6 +9,7 @@
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/stops.h"
 #include "run/supervisor/undo/invariants.h"
 #include "run/supervisor/undo/outsiders_settings.h"
 #include "run/supervisor/undo/signal_harvest.h"
@@ -16,6 +17,15 @@
 
 namespace ahead::run {
 namespace {
+
+// A stop of its group reaches a clone too, but a SIGCONT for the process alone does not. A stop
+// signal that the program has handled, ignores or has yet to take is the clone's to deal with.
+void continue_if_left_stopped(const Process& process, pid_t clone) REQUIRES_JOB_LOCK {
+  uint64_t stops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
+  stops &= ~(process.dispositions.ignored | process.dispositions.caught);
+  for (const auto& one : process.queued) stops &= ~bit_of(one.info.si_signo);
+  if (pending_signals(clone) & stops || is_stopped(clone)) ::kill(clone, SIGCONT);
+}
 
 class Rollback {
  public:
@@ -120,6 +130,9 @@ class Rollback {
         process->waiting_for = nullptr;
         process->is_bound_to_heed = false;
         keep_outsiders_settings(*rewind.checkpoint);
+        // One that had ended on a guess has missed the stop, and gets it now.
+        if (rewind.killed && rewind.checkpoint->pid > 0 && !(rewind.signals & bit_of(SIGSTOP)))
+          continue_if_left_stopped(*process, rewind.checkpoint->pid);
         checkpoints_.resume(*rewind.checkpoint,
                             rewind.signals | std::exchange(rewind.checkpoint->signals_due, 0));
       } else {

@@ -1,0 +1,56 @@
+"""The path of an inherited file after a restart, and stops that a job's command makes itself."""
+import os
+import subprocess
+
+import pytest
+from guess_rig import guessing_python
+from harness.lab import BIN
+from harness.terminal import Terminal
+from restart_rig import restart_daemon
+
+
+def after_a_restart(lab, ending, text):
+    office = lab.client("office")
+    office.plain("echo text >input")
+    program = guessing_python(lab, 'import mmap; print("ready", flush=True), os.read(3, 1)\n' + text).removeprefix("exec ")
+    job = office.start_plain(f"exec {BIN}/ahead run -- {program} 3<&0 <input", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    restart_daemon(office, ending), job.tell()
+    return job.finish().output
+
+
+@pytest.mark.known_bug("load5", controls=["control"])
+@pytest.mark.parametrize("ending", ["kill", "stop", "control"])
+def test_an_inherited_file_keeps_its_path_after_a_restart(lab, ending):
+    """P139, P186."""
+    assert after_a_restart(lab, ending, 'print(os.path.relpath(os.path.realpath("/dev/stdin")))') == "input\n"
+
+
+@pytest.mark.known_bug("load6", controls=["control"])
+@pytest.mark.parametrize("launcher", [f"{BIN}/ahead run --", ""], ids=["job", "control"])
+def test_a_worker_that_its_command_has_stopped_stays_so_at_fg(lab, launcher):
+    """P1, P27. bash sends no SIGCONT to a job that is running."""
+    program = guessing_python(lab, f"""worker = subprocess.Popen(["sleep", "999"])
+worker.send_signal(signal.SIGSTOP), os.waitpid(worker.pid, os.WUNTRACED), print("ready", flush=True)
+while not os.path.exists("{lab.scratch}/go"): time.sleep(0.05)
+time.sleep(3), print("state", open(f"/proc/{{worker.pid}}/stat").read().split()[2], "end"), worker.kill()""")
+    terminal = Terminal(["/bin/bash", "--norc", "-i"], lab.client("office").mount, {"HISTFILE": ""})
+    try:
+        terminal.type(f"{launcher} timeout 99 {program.removeprefix('exec ')} &\n", "ready")
+        terminal.resume(), (lab.scratch / "go").touch()
+        terminal.expect(" end")
+    finally:
+        os.close(terminal.master)
+    assert "state T end" in terminal.transcript
+
+
+@pytest.mark.known_bug("load7", controls=["control"])
+@pytest.mark.parametrize("launcher", [f"{BIN}/ahead run --", ""], ids=["job", "control"])
+def test_a_shell_that_suspends_itself_gives_the_prompt_back(lab, launcher):
+    """P1, P15."""
+    terminal = Terminal(["/bin/bash", "--norc", "-i"], lab.client("office").mount, {"HISTFILE": ""})
+    try:
+        terminal.type(f"PS1=inner$((1 + 1)) {launcher} bash --norc -i\n", "inner2")
+        terminal.type("suspend\n", "Stopped")
+    finally:
+        os.close(terminal.master)
