@@ -52,6 +52,11 @@ class FolderLocks::Folder {
     if (descriptors_.is_open()) closed_.wait_for(lock, pause);
   }
 
+  bool has_confirmed_lock() {
+    const std::lock_guard lock(mutex_);
+    return granted_ != Flock::none;
+  }
+
   bool has_unconfirmed_lock(pid_t thread) {
     const std::lock_guard lock(mutex_);
     descriptors_.refresh(thread);
@@ -182,13 +187,17 @@ void FolderLocks::note_open(Request& request, const std::shared_ptr<Handle>& han
   if ((flags & O_NONBLOCK) || request.is_self_access() || MountState::is_exported ||
       in_snapshot(ino))
     return;
+  bool neighbour_holds = false;
   // The opener may know that a lock has just been released on this machine.
   for (MountState* const user : request.mount.all_users()) {
-    if (const auto folder = user->handles.folder_locks().find(ino))
+    if (const auto folder = user->handles.folder_locks().find(ino)) {
       std::ignore = folder->tell_servers();
+      neighbour_holds |= user != &request.mount && folder->has_confirmed_lock();
+    }
   }
   if (is_jobs_runtime(request.thread)) return;
-  if (const auto folder = add(request, handle)) folder->tell_kernel(true);
+  // The kernel has a neighbour's lock already, and a stand-in would refuse its conversion.
+  if (const auto folder = add(request, handle)) folder->tell_kernel(!neighbour_holds);
 }
 
 std::shared_ptr<FolderLocks::Folder> FolderLocks::add(Request& request,
