@@ -1,0 +1,15 @@
+# A waiter for a folder's lock stopped its neighbours
+
+Bug: cover6
+Found by: a tester of the fixes to the mount
+
+**How it showed.** A script opened a folder, a colleague locked it, and the script ran `flock 9; echo text >out`. An unrelated `touch` and `ls` beside
+`out` then hung while the colleague held the lock. In one run `timeout -s KILL 5` had not ended them after 15 s. The account of known14 names this as
+a cost, but the manual does not.
+
+**Cause.** By the code: `FolderLocks::confirm_for` waits inside a request for which the kernel holds the lock of `out`'s folder. Others wait for that
+in the kernel.
+
+**Fix.** None yet. Answer such a request with `ESTALE`, and wait in a request of the second walk for which the kernel holds no lock.
+
+**Test.** `test_a_waiter_for_a_colleagues_lock_holds_up_no_other_program`, an expected failure.
