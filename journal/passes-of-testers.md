@@ -56,7 +56,7 @@ which dies with its daemon, and a job is promised to outlast that.
 | ec6f3d84 | The recorder, ten minutes | 92001 | 96,695 | 483 | 15 of one version with two times, and 2 of one unreported change of a time. The first is carry1, and the second was made by a process that had outlived its command |
 | f3797b30 | The recorder, with groups down and old disks, four runs | 91401 to 91403, 91406 | 96,062 | 825 | 1 of carry1, down11, and a fault of its harness |
 | | `./dev history --harsh` | 91404 | 27,540 | 171 | 2 bystanders: down10, and one not traced |
-| deb3428a | The recorder, ten minutes | 771903 | 38,646 | 426 | 2 of a write that was saved after its `ahead shell` had ended, and a job that failed as its daemon was killed; not traced |
+| deb3428a | The recorder, ten minutes | 771903 | 38,646 | 426 | 2 of a write that was saved after its `ahead shell` had ended, probably by a process that outlived the command, and a job that failed as its daemon was killed; not traced |
 
 Violations were traced by their symptoms. Of the acceptance check's seven promises, six held on 83594aa0. Its storm failed in two runs of four, and in three of four on 00b2a39c, by late bystanders at
 loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run. Three storms of 3,300 processes on 00b2a39c each rolled back exactly the 301 that they should.
@@ -77,6 +77,8 @@ The acceptance check's builds, as multiples of local disk's time, on 32 idle cor
 | | 83594aa0 | 1.40, 1.35, 1.37 | 1.44, 1.35, 1.36 | 1.23, 1.26, 1.16 | 1.22, 1.03, 1.06 | 1.35, 1.39, 1.49 |
 | | 00b2a39c | 1.31, 1.32, 1.31 | 1.25, 1.24, 1.22 | 1.20, 1.19, 1.15 | 1.04, 1.12, 1.14 | 1.32, 1.34, 1.28 |
 | | ec6f3d84 | 1.38, 1.40, 1.36 | 1.36, 1.29, 1.37 | 1.20, 1.26, 1.16 | 1.11, 1.08, 1.32 | 1.41, 1.35, 1.39 |
+| | 00b2a39c | 1.31, 1.32, 1.27 | 1.28, 1.31, 1.25 | 1.21, 1.21, 1.20 | 1.03, 1.20, 1.06 | 1.35, 1.37, 1.28 |
+| | 2dccfb7c | 1.43, 1.38, 1.40 | 1.37, 1.36, 1.36 | 1.17, 1.24, 1.17 | 1.11, 1.20, 1.19 | 1.40, 1.43, 1.42 |
 | `ahead run`, at a terminal | 00b2a39c | 2.43, 2.42, 2.45 | 2.41, 2.45, 2.52 | 1.71, 1.87, 1.83 | 1.15, 1.25, 1.19 | 4.15, 3.49, 3.75 |
 | | b0d827d4 | 2.48, 2.49, 2.72 | 2.49, 2.47, 2.47 | 2.00, 1.92, 1.90 | 1.13, 1.13, 1.23 | 3.57, 3.55, 3.53 |
 | | 00b2a39c | 2.52, 2.44, 2.52 | 2.50, 2.12, 2.44 | 1.77, 1.74, 1.96 | 1.26, 1.26, 1.13 | 3.62, 3.52, 3.54 |
