@@ -23,4 +23,7 @@ By then it is no part of the cluster. Only etcd knows that moment.
 
 **Cost.** A removal takes about `failure_timeout` longer. Two added fields, which older servers ignore.
 
-**Test.** `test_members_end_without_a_crash_as_three_servers_become_one` and `test_a_crash_of_a_removed_member_is_shown`.
+**Test.** `test_members_end_without_a_crash_as_three_servers_become_one` and `test_a_crash_of_a_removed_member_is_shown`. `test_the_member_of_such_a_server_ends_without_a_crash` shows what is left,
+which happened in 2 of 12 tries.
+
+**A mistake.** With the fix we had the fault `removal_broken_off`, and its test, pause the server while its member was removed, so that the panic could not show. That eased a fault test. Both remove a busy member again.

@@ -312,7 +312,7 @@ class ServerFaults(Schedule):
     def removal_broken_off(self, slot):
         """Whoever removes a server dies once its etcd member is gone. The server must finish that, and is then replaced."""
         other = self.dice.choice([each for each in GROUPS[group_of(slot)] if each != slot])
-        etcd.remove_idle_member(*self.etcd_of(slot), self.rig.pid(f"server-{slot}"), *self.etcd_of(other))
+        etcd.remove_member(etcd.member_id(*self.etcd_of(slot)), *self.etcd_of(other))
         deadline = now() + 60
         while self.rig.pid(f"server-{slot}") and now() < deadline:
             time.sleep(0.3)

@@ -1,4 +1,5 @@
 """Signals, kills and locks between a job and processes outside it."""
+import contextlib
 import os
 import signal
 import subprocess
@@ -145,6 +146,14 @@ def test_a_deadlock_over_several_local_files_is_reported(lab, jobs, outsiders):
 @pytest.mark.known_bug("k16")
 def test_so_is_one_that_leads_through_a_job_twice(lab):
     assert "".join(one.finish(timeout=10).output for one in start_ring(lab, ["ab cd"], ["bc", "da"])).count("EDEADLOCK") == 1
+
+
+def test_ending_one_process_of_such_a_deadlock_frees_the_others(lab):
+    *others, last = start_ring(lab, ["ab cd"], ["bc", "da"])
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        last.process.wait(3)
+    last.kill()
+    assert "".join(one.finish(timeout=20).output for one in others).split() == ["both"] * 3
 
 
 @pytest.mark.parametrize("how", ["hold", pytest.param("hold-in-thread", marks=pytest.mark.known_bug("k17"))])

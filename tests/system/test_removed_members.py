@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from cluster_rig import ahead, await_spare, fresh_client, members, state
-from harness import etcd, eventually
+from harness import Lab, etcd, eventually
 
 pytestmark = pytest.mark.lab(servers=3, settings=["threads = 2"])
 
@@ -81,3 +81,26 @@ def test_a_removal_that_was_broken_off_halfway_is_finished_and_not_undone(lab, l
     eventually(lambda: state(lab.folder, 3) == "")
     await_spare(lab.folder, 0)
     fresh_client(lab).plain("echo still > here")
+
+
+def logs_after_a_removal_that_its_server_was_not_told_of():
+    """The usual lab would count a crash of the member against whichever test had met it."""
+    with Lab(servers=3, settings=["threads = 2"]) as lab:
+        await_spare(lab.folder, 1)
+        etcd.remove_member(etcd.member_id(*members(lab, 3)), *members(lab, 1))
+        eventually(lambda: "has been removed" in lab.logs()["server-3"])
+        eventually(lambda: state(lab.folder, 3) == "")
+        await_spare(lab.folder, 0)
+        fresh_client(lab).plain("echo still > here")
+        return "".join(lab.logs().values())
+
+
+def test_so_is_one_that_its_server_was_not_told_of():
+    logs = logs_after_a_removal_that_its_server_was_not_told_of()
+    for sign in "joins as a new member", "internal error at", "terminate called":
+        assert sign not in logs
+
+
+@pytest.mark.known_bug("etcd2", race=True)
+def test_the_member_of_such_a_server_ends_without_a_crash():
+    assert "panic" not in logs_after_a_removal_that_its_server_was_not_told_of()
