@@ -7,7 +7,7 @@ Found by: a tester of processes
 
 **Cause.** The stop had reached the checkpoint, which is in the same group, and the `SIGCONT` had not.
 
-**Fix.** A clone that is stopped, or has a stop pending which would act, is continued before it is resumed, unless its process was stopped too.
+**Fix.** A clone that is stopped, or has a stop pending which would act, is continued before its process is killed, unless that is stopped too.
 Continuing every clone would have given handlers a `SIGCONT` that nobody sent.
 
 **Cost.** Two reads of `/proc` for each process that goes back.

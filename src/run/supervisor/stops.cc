@@ -5,12 +5,9 @@
 #include "base/fd.h"
 
 namespace ahead::run {
-namespace {
 
 // setpgid() needs the lock that the kernel holds while it signals a group.
 void await_signals_to_group() { ::setpgid(0, ::getpgrp()); }
-
-}  // namespace
 
 bool is_stopped(pid_t pid) {
   const auto status = read_file("/proc/" + std::to_string(pid) + "/stat");

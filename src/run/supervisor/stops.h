@@ -9,6 +9,9 @@
 
 namespace ahead::run {
 
+// Returns once each signal that has reached a member of any group has reached the others.
+void await_signals_to_group();
+
 // By a signal, as the kernel has it.
 bool is_stopped(pid_t pid);
 // The same, after any SIGCONT that has reached us has reached the rest of our process group.

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <mutex>
 #include <set>
 #include <sstream>
 
@@ -22,6 +23,33 @@ bool is_stopped(pid_t child) {
   siginfo_t info{};
   return ::waitid(P_PID, child, &info, WSTOPPED | WNOWAIT | WNOHANG) == 0 && info.si_pid != 0;
 }
+
+// A process that Ctrl-Z or SIGSTOP has caught with the job's lock goes on until it has let go.
+// Whichever of our threads gets the lock next stops it again, or a rollback would miss the stop.
+class WokenHolders {
+ public:
+  void wake_if_stopped(pid_t holder) {
+    const std::lock_guard lock(mutex_);
+    if (!is_stopped(holder) || job().lock.holder() != holder) return;
+    woken_.push_back(holder);
+    has_any_ = true;
+    ::kill(holder, SIGCONT);
+  }
+
+  void stop_again() {
+    if (!has_any_) return;
+    const std::lock_guard lock(mutex_);
+    for (const pid_t holder : std::exchange(woken_, {})) ::kill(holder, SIGSTOP);
+    has_any_ = false;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<pid_t> woken_;
+  std::atomic<bool> has_any_ = false;
+};
+
+WokenHolders woken_holders;
 
 void abandon_job_if_failed() {
   if (const std::string_view reason = job().failure.reason(); !reason.empty())
@@ -89,20 +117,14 @@ bool take_job_lock_from(pid_t dead) NO_LOCK_ANALYSIS {
 JobLock::JobLock() NO_LOCK_ANALYSIS {
   Mutex& lock = job().lock;
   const pid_t me = job().settings.supervisor;
-  if (lock.spin_to_acquire(me)) {
-    abandon_job_if_failed();
-    return;
-  }
-  pid_t woken = 0;
-  while (!lock.acquire(me, 100 * kMillisecond)) {
+  for (bool has_it = lock.spin_to_acquire(me); !has_it && !lock.acquire(me, 100 * kMillisecond);) {
     abandon_job_if_failed();
     const pid_t holder = lock.holder();
-    // Ctrl-Z or SIGSTOP caught it with the lock, so it goes on until it has let go.
-    if (holder != 0 && holder != me && !woken && is_stopped(holder))
-      ::kill(woken = holder, SIGCONT);
-    if (holder != 0 && holder != me && is_dead(holder) && take_job_lock_from(holder)) break;
+    if (holder == 0 || holder == me) continue;
+    woken_holders.wake_if_stopped(holder);
+    has_it = is_dead(holder) && take_job_lock_from(holder);
   }
-  if (woken) ::kill(woken, SIGSTOP);
+  woken_holders.stop_again();
   abandon_job_if_failed();
 }
 

@@ -8,6 +8,7 @@
 #include "run/policy/checkpoints.h"
 #include "run/supervisor/command_news.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/stops.h"
 #include "run/supervisor/threads.h"
 #include "run/supervisor/undo/signal_harvest.h"
 
@@ -28,6 +29,15 @@ Usage usage_of(pid_t pid) {
               &minor, &major);
   std::sscanf(memory->c_str(), "%*u %lu %lu", &resident, &shared);
   return {minor + major, (resident - shared) * kPage};
+}
+
+// The SIGCONT that a stopped process needs will discard them, but only those that the kernel has.
+void drop_queued_stops(Process& process) REQUIRES_JOB_LOCK {
+  for (QueuedSignal& queued : process.queued) {
+    if (queued.info.si_signo != SIGTSTP && !asks_for_terminal(queued.info.si_signo)) continue;
+    process.queued.remove(queued);
+    job().heap.destroy(queued);
+  }
 }
 
 }  // namespace
@@ -124,10 +134,12 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   job().processes.note_group(process);
   publish_command();
 
+  if (signals & bit_of(SIGSTOP)) drop_queued_stops(process);
   if (process.signals_logged || !process.queued.empty())
     process.signals_in_checkpoint = pending_signals(pid);
   process.stops_again = process.is_stopped && signals & bit_of(SIGSTOP);
-  if (!process.zombies.empty() || signals & bit_of(SIGCHLD)) send_child_signal(pid);
+  if (!process.zombies.empty() || process.unreported_children > 0 || signals & bit_of(SIGCHLD))
+    send_child_signal(pid);
   signals &= ~bit_of(SIGCHLD);
   for (; signals; signals &= signals - 1) ::kill(pid, std::countr_zero(signals) + 1);
   if (process.needs_attention || process.assigned_group || job().has_guessed_foreground)

@@ -10,6 +10,7 @@
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/stops.h"
+#include "run/supervisor/threads.h"
 #include "run/supervisor/undo/invariants.h"
 #include "run/supervisor/undo/outsiders_settings.h"
 #include "run/supervisor/undo/signal_harvest.h"
@@ -18,13 +19,19 @@
 namespace ahead::run {
 namespace {
 
-// A stop of its group reaches a clone too, but a SIGCONT for the process alone does not. A stop
-// signal that the program has handled, ignores or has yet to take is the clone's to deal with.
-void continue_if_left_stopped(const Process& process, pid_t clone) REQUIRES_JOB_LOCK {
+// A stop of its group reaches a clone too, but a SIGCONT for the process alone does not. So the
+// clone is rid of its stops, and the harvest finds any that still hold for the process. This must
+// come first: a later stop may reach the clone alone. True if it had any.
+bool take_stops_from(pid_t clone, const Process& process) REQUIRES_JOB_LOCK {
   uint64_t stops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
   stops &= ~(process.dispositions.ignored | process.dispositions.caught);
-  for (const auto& one : process.queued) stops &= ~bit_of(one.info.si_signo);
-  if (pending_signals(clone) & stops || is_stopped(clone)) ::kill(clone, SIGCONT);
+  // One that is ending on a guess misses a stop, and gets it from its clone.
+  if (clone <= 0 || process.is_ending() || !(pending_signals(clone) & stops || is_stopped(clone)) ||
+      is_stopped(living_thread_of(process.real_pid)))
+    return false;
+  ::kill(clone, SIGCONT);
+  await_signals_to_group();
+  return true;
 }
 
 class Rollback {
@@ -130,9 +137,6 @@ class Rollback {
         process->waiting_for = nullptr;
         process->is_bound_to_heed = false;
         keep_outsiders_settings(*rewind.checkpoint);
-        // One that had ended on a guess has missed the stop, and gets it now.
-        if (rewind.killed && rewind.checkpoint->pid > 0 && !(rewind.signals & bit_of(SIGSTOP)))
-          continue_if_left_stopped(*process, rewind.checkpoint->pid);
         checkpoints_.resume(*rewind.checkpoint,
                             rewind.signals | std::exchange(rewind.checkpoint->signals_due, 0));
       } else {
@@ -178,9 +182,13 @@ class Rollback {
       if (!rewind.kills() || rewind.killed || !process->real_pid) continue;
       before_kill_(process->real_pid);
       alive.push_back(process);
-      if (rewind.checkpoint) process->last_settings.read_from(process->real_pid);
-      if (rewind.checkpoint) harvests.emplace(process, *process);
-      if (!rewind.checkpoint) ::kill(process->real_pid, SIGKILL);
+      if (rewind.checkpoint) {
+        process->last_settings.read_from(process->real_pid);
+        const bool may_be_stopping = take_stops_from(rewind.checkpoint->pid, *process);
+        harvests.try_emplace(process, *process, may_be_stopping);
+      } else {
+        ::kill(process->real_pid, SIGKILL);
+      }
       rewind.killed = true;
     }
     for (auto& [process, harvest] : harvests) harvest.start_relay();

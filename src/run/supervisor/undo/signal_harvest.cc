@@ -73,11 +73,12 @@ bool has_own_copy(Process& process, const siginfo_t& info) REQUIRES_JOB_LOCK {
 
 }  // namespace
 
-SignalHarvest::SignalHarvest(Process& process) : process_(process) {
+SignalHarvest::SignalHarvest(Process& process, bool may_be_stopping) : process_(process) {
   while (trace_new_threads()) {
   }
   const bool is_in_execve_with_threads = process.handoff && seen_.size() > 1;
-  if (!process.could_be_relay() || traced_.empty() || is_in_execve_with_threads) kill_threads();
+  const bool must_stop = may_be_stopping || process.could_be_relay();
+  if (!must_stop || traced_.empty() || is_in_execve_with_threads) kill_threads();
 }
 
 // True if there were any, and so may be more.
@@ -110,6 +111,8 @@ std::optional<bool> SignalHarvest::await_stop(pid_t tid, Time start) {
     siginfo_t info{};
     if (::waitid(P_PID, tid, &info, WEXITED | WSTOPPED | WNOHANG | WNOWAIT | __WALL) < 0)
       return false;
+    if (info.si_status >> 8 == PTRACE_EVENT_STOP && (info.si_status & 0xff) != SIGTRAP)
+      plain_ |= bit_of(SIGSTOP);
     if (info.si_pid) return info.si_code == CLD_TRAPPED && info.si_status >> 8 != PTRACE_EVENT_EXIT;
     // It cannot stop in vfork. The child, which it may only just have made, is to go anyway.
     for (const Process& child : process_.children) {
@@ -135,7 +138,8 @@ void SignalHarvest::start_relay() {
     if (!has_stopped) return kill_threads();
     if (*has_stopped) stopped.push_back(tid);
   }
-  if (stopped.empty() || (process_.handoff && seen_.size() > 1)) return kill_threads();
+  if (stopped.empty() || !process_.could_be_relay() || (process_.handoff && seen_.size() > 1))
+    return kill_threads();
 
   const pid_t relay = std::ranges::count(stopped, pid) > 0 ? pid : stopped.front();
   for (const pid_t tid : traced_) {

@@ -15,7 +15,9 @@ namespace ahead::run {
 // The three steps are separate so that all the processes of a rollback go through each together.
 class SignalHarvest {
  public:
-  explicit SignalHarvest(Process& process) REQUIRES_JOB_LOCK;
+  // A thread that has taken a stop signal shows that only once it has stopped. So if the process
+  // `may_be_stopping`, it is not killed before then.
+  SignalHarvest(Process& process, bool may_be_stopping) REQUIRES_JOB_LOCK;
   void start_relay() REQUIRES_JOB_LOCK;
   // Sets Process::has_relay if it has become one; otherwise it is dying.
   // Leaves the signals in Process::queued, and returns those to be sent plainly instead: SIGSTOP

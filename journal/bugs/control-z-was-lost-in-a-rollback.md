@@ -1,0 +1,27 @@
+# Ctrl-Z was lost in a rollback
+
+Found by: CI, in one run of `test_job_control` with `--chaos 30`
+
+**How it showed.** Ctrl-Z gave no prompt, and a busy Perl with threads ran on. In a loop of that step, six shells at once on four cores, 16 of 3,300 stops were lost.
+Once more, the command was stopped again after `fg`.
+
+**Cause.** [The fix of procs9](a-rollback-stopped-a-process-again.md) continued a clone that had a stop which its process had not had. It looked at the end of the
+rollback, though. A stop that came after the process had been killed reached the clone alone, and was taken for an old one.
+
+**Fix.** The clone loses its old stops before its process's signals are collected. An earlier stop is then found in the process, and a later one stays in the clone.
+Reading found three more of the kind:
+
+- A parent that went back to before the `SIGCHLD` for a child's stop got none again. tcsh waits for nothing else.
+- A `SIGTSTP` that was pending in a stopped process was queued again only after the `SIGCONT` that should have discarded it.
+- The supervisor continues a process that is stopped with the job's lock. Another of its threads could get that lock first, and roll back a process that seemed to run.
+  Now whichever gets the lock stops the process again. This one has no test of its own.
+
+The same loop then lost none of 8,597.
+
+**Wrong guess.** That tcsh mattered. bash lost as many.
+
+**Not fixed.** By the code, an outsider's `SIGCONT` that comes in the middle of a stopped process's rollback leaves it stopped. A shell in the job cannot send one then.
+
+**Cost.** A rollback that meets a stop waits for the process's threads to halt before it kills them.
+
+**Test.** `tests/system/test_stops_in_a_rollback.py`.
