@@ -16,11 +16,13 @@ Reading found three more of the kind:
 - The supervisor continues a process that is stopped with the job's lock. Another of its threads could get that lock first, and roll back a process that seemed to run.
   Now whichever gets the lock stops the process again. This one has no test of its own.
 
-The same loop then lost none of 8,597.
+The same loop then lost none of 20,396, but one command was still stopped again after `fg`. A parked clone takes a key's signal to look at it, and puts it back.
+One that had had no core took the `SIGTSTP`, was stopped by the rollback, and put it back after the `SIGCONT`. It now looks for that first.
 
 **Wrong guess.** That tcsh mattered. bash lost as many.
 
 **Not fixed.** By the code, an outsider's `SIGCONT` that comes in the middle of a stopped process's rollback leaves it stopped. A shell in the job cannot send one then.
+And a clone can still be stopped between that look and its next call, after which its command needs a second `fg`.
 
 **Cost.** A rollback that meets a stop waits for the process's threads to halt before it kills them.
 

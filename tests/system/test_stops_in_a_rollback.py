@@ -1,4 +1,5 @@
 """A stop that meets a rollback."""
+import contextlib
 import ctypes
 import os
 import signal
@@ -52,17 +53,28 @@ print(os.WIFSTOPPED(os.waitpid(worker, os.WUNTRACED | os.WNOHANG)[1])), os.kill(
 
 
 @GUESSES
-def test_a_sigcont_discards_a_stop_that_was_pending_at_a_rollback(lab, guess):
+@pytest.mark.parametrize("send", [os.kill, os.killpg], ids=["to the process", "to its checkpoint too"])
+def test_a_sigcont_discards_a_stop_that_was_pending_at_a_rollback(lab, send, guess):
     """P15, P25. The parent signals only once its own guess has passed, and so after the rollback."""
     def stop_twice(job):
-        worker = eventually(lambda: named(job, "worker"))
-        os.kill(worker, signal.SIGTSTP), os.kill(worker, signal.SIGSTOP)
+        worker, cores = eventually(lambda: named(job, "worker")), os.sched_getaffinity(0)
+        for pid in processes(job):  # so that no checkpoint runs between the two signals
+            with contextlib.suppress(ProcessLookupError):
+                if os.getpgid(pid) == worker:
+                    os.sched_setaffinity(pid, {min(cores)}), os.sched_setscheduler(pid, os.SCHED_BATCH, os.sched_param(0))
+        os.sched_setaffinity(0, {min(cores)})
+        try:
+            send(worker, signal.SIGTSTP), send(worker, signal.SIGSTOP)
+        finally:
+            os.sched_setaffinity(0, cores)
         eventually(lambda: stat_of(worker, worker)[0] == "T")
 
     program = guessing_python(lab, """def work():
+    os.setpgid(0, 0)
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTSTP, signal.SIGUSR1])
     pause(), is_fresh(), libc.prctl(15, b"worker"), signal.sigwait([signal.SIGUSR1])
     print(signal.SIGTSTP in signal.sigpending())
 worker = fork(work)
-os.waitpid(worker, os.WUNTRACED), os.mkdir("later"), os.kill(worker, signal.SIGCONT), os.kill(worker, signal.SIGUSR1), wait(worker)""")
+os.waitpid(worker, os.WUNTRACED), os.mkdir("later")
+os.kill(worker, signal.SIGCONT), os.kill(worker, signal.SIGUSR1), wait(worker)""")
     assert after_a_guess(lab, program, guess, meanwhile=stop_twice).output == "False\n"

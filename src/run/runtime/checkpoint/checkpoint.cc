@@ -213,6 +213,10 @@ void park() {
     siginfo_t info;
     const long signal = sys(SYS_rt_sigtimedwait, &awaited, &info, 0, sizeof awaited);
     if (signal < 0 || signal == kWakeSignal) continue;
+    // A SIGSTOP that comes with it acts just here, and the SIGCONT would have discarded it.
+    uint64_t pending = 0;
+    sys(SYS_rt_sigpending, &pending, sizeof pending);
+    if (signal == SIGTSTP && pending & bit_of(SIGCONT)) continue;
     sys(SYS_rt_sigqueueinfo, sys(SYS_getpid), signal, &info);
     heard |= bit_of(info.si_signo);
     report_key(info);
