@@ -219,3 +219,38 @@ def test_in_a_pipeline_it_leaves_the_keys_to_others(lab):
     terminal.expect("end"), os.waitpid(terminal.pid, 0)
     outer, inner, _ = terminal.transcript.split()
     assert outer == inner
+
+
+LEAVES_A_WRITER = """log = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+{}
+if os.fork():
+    print("ready"), input(), os._exit(0)
+for _ in range(1000):
+    os.write(log, b"x"), time.sleep(0.005)
+    {}"""
+
+
+def end_shell_that_leaves_a_writer(office, preparation="", after_each_write=""):
+    shell = Shell(office, python(LEAVES_A_WRITER.format(preparation, after_each_write)))
+    shell.expect("ready")
+    job = types.SimpleNamespace(process=shell.process)
+    shell.type("\n"), shell.finish()
+    return job
+
+
+@pytest.mark.parametrize("after_each_write", ["", "os.fork() and os._exit(0)"], ids=["one process", "a process for each write"])
+def test_what_the_hang_up_kills_changes_nothing_after_the_shell_has_ended(lab, after_each_write):
+    """P130."""
+    office, centre = lab.client("office", rtt="600ms"), lab.client("centre")
+    job = end_shell_that_leaves_a_writer(office, after_each_write=after_each_write)
+    at_its_end = (centre.mount / "log").read_bytes()
+    eventually(lambda: not processes(job))
+    assert (centre.mount / "log").read_bytes() == at_its_end
+
+
+@pytest.mark.parametrize("action", ["signal.SIG_IGN", "lambda *_: None"], ids=["ignored", "caught"])
+def test_what_outlives_the_hang_up_goes_on_and_loses_nothing(lab, action):
+    office, centre = lab.client("office", rtt="100ms"), lab.client("centre")
+    job = end_shell_that_leaves_a_writer(office, f"signal.signal(signal.SIGHUP, {action})")
+    eventually(lambda: not processes(job))
+    assert (centre.mount / "log").read_bytes() == b"x" * 1000

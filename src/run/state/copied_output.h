@@ -46,6 +46,7 @@ struct CopiedOutput {
   std::atomic<uint64_t> unsent_bytes;  // released, and not yet taken by the copier
   uint64_t drains_asked, drains_done;
   EventCount drained;
+  std::atomic<bool> awaits_hang_up;  // see run/supervisor/terminal/hang_up.h
 };
 
 }  // namespace ahead::run

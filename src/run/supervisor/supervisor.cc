@@ -95,8 +95,9 @@ void Supervisor::run() {
                               ? std::min(next_deadline(), next_reminder_)
                               : next_deadline();
     const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
-    const Time longest =
-        declared_.is_changing() || temp_.is_changing() ? kLookAgainSoon : kHousekeeping;
+    const bool looks_again_soon =
+        declared_.is_changing() || temp_.is_changing() || hang_up_.is_awaited();
+    const Time longest = looks_again_soon ? kLookAgainSoon : kHousekeeping;
     const timespec timeout = to_span(std::clamp<Time>(soonest - read_clock(), 0, longest));
     pollfd sources[] = {{daemon_.fd(), POLLIN},
                         {front_.get(), POLLIN},
@@ -134,10 +135,11 @@ void Supervisor::run() {
         for (const pid_t pid : spent) ::kill(pid, SIGKILL);
       });
     }
-    if (status_ != kRunning && temp_.hand_back(ended_, now) &&
+    if (status_ != kRunning && temp_.hand_back(ended_, now) && hang_up_.prepare() &&
         !std::exchange(asked_for_totals_, true))
       send(AskLink{.is_final = true});
     if (daemon_.is_down()) look_for_daemon();
+    if (!front_) hang_up_.look_for_it();
     if (ended_ && !front_) temp_.end(), end_supervisor(0);
   }
 }

@@ -21,6 +21,7 @@
 #include "run/supervisor/start/insistence.h"
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/notice.h"
+#include "run/supervisor/terminal/hang_up.h"
 
 namespace ahead::run {
 
@@ -91,6 +92,7 @@ class Supervisor {
   Pipeline pipeline_;
   Interrupts interrupts_{pipeline_};
   HandOvers hand_overs_;
+  HangUp hang_up_;
   BoundSockets bound_sockets_;
 
   Time round_trip_;

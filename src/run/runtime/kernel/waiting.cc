@@ -200,6 +200,8 @@ long admit_attempt() {
   // A script that is killed with its `cp` stays only for the changes that this has made so far.
   if (process().exit_hold.ticket != 0 && is_being_ended())
     return need_progress_or_pause("a signal");
+  if (job().copied.awaits_hang_up && !(program().ignored & bit_of(SIGHUP))) [[unlikely]]
+    return need_progress("a signal", job().journal.progress);
   Journal& journal = job().journal;
   if (journal.batch_is_full()) {
     journal.close_batch();
