@@ -21,7 +21,6 @@ Where `ahead run` leads its session, the first fix counted on the kernel to igno
 orphaned, and 18 of 60 jobs ended, as a stopped group does that is then orphaned.
 
 **Cost.** One more process for a job that leads a group on a terminal. It wakes ten times a second. The first read waits up to a tenth of a second,
-and the group gets a `SIGCONT`. Until then `tcgetpgrp` names the first group. A member that somebody stops before the scout has joined is
-taken to have asked for the terminal, and is continued.
+and the group gets a `SIGCONT`. Until then `tcgetpgrp` names the first group. See also [load6](a-stopped-worker-is-continued.md).
 
 **Test.** `test_keys_reach_a_command_that_makes_itself_a_groups_leader`, and the four after it.

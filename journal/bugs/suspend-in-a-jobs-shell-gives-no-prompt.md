@@ -1,12 +1,14 @@
-# `suspend` in a job's shell gives no prompt (open)
+# `suspend` in a job's shell gave no prompt
 
 Bug: load7
 Found by: a tester of the fixes to jobs
 
 **How it showed.** In `ahead run -- bash -i`, `suspend` leaves the terminal with no prompt. It works without `ahead`, and in `ahead shell`.
 
-**Cause.** By the code: bash has taken the terminal for its own group, so it is neither ours nor lent, and `OwnTerminal::stop_like` does nothing.
+**Cause.** bash had taken the terminal for its own group, so it was neither ours nor lent, and `OwnTerminal::stop_like` did nothing.
 
-**Fix.** None yet. Count the terminal as ours if the command's second group has it, and give it back to that group at `fg`.
+**Fix.** The terminal counts as ours if the command's group has it. At `fg` that group gets it back before its `SIGCONT`, since bash would take the `EIO` of a read for the end of its input.
+
+**Cost.** None.
 
 **Test.** `test_a_shell_that_suspends_itself_gives_the_prompt_back`.

@@ -8,6 +8,9 @@ from harness.lab import BIN
 from harness.terminal import Terminal
 from restart_rig import restart_daemon
 
+LAUNCHERS = pytest.mark.parametrize("launcher", [f"{BIN}/ahead run --", f"{BIN}/ahead run --wait --", ""],
+                                    ids=["job", "waiting", "control"])
+
 
 def after_a_restart(lab, ending, text):
     office = lab.client("office")
@@ -26,8 +29,7 @@ def test_an_inherited_file_keeps_its_path_after_a_restart(lab, ending):
     assert after_a_restart(lab, ending, 'print(os.path.relpath(os.path.realpath("/dev/stdin")))') == "input\n"
 
 
-@pytest.mark.known_bug("load6", controls=["control"])
-@pytest.mark.parametrize("launcher", [f"{BIN}/ahead run --", ""], ids=["job", "control"])
+@LAUNCHERS
 def test_a_worker_that_its_command_has_stopped_stays_so_at_fg(lab, launcher):
     """P1, P27. bash sends no SIGCONT to a job that is running."""
     program = guessing_python(lab, f"""worker = subprocess.Popen(["sleep", "999"])
@@ -44,13 +46,15 @@ time.sleep(3), print("state", open(f"/proc/{{worker.pid}}/stat").read().split()[
     assert "state T end" in terminal.transcript
 
 
-@pytest.mark.known_bug("load7", controls=["control"])
-@pytest.mark.parametrize("launcher", [f"{BIN}/ahead run --", ""], ids=["job", "control"])
+@LAUNCHERS
 def test_a_shell_that_suspends_itself_gives_the_prompt_back(lab, launcher):
     """P1, P15."""
     terminal = Terminal(["/bin/bash", "--norc", "-i"], lab.client("office").mount, {"HISTFILE": ""})
     try:
         terminal.type(f"PS1=inner$((1 + 1)) {launcher} bash --norc -i\n", "inner2")
         terminal.type("suspend\n", "Stopped")
+        for _ in range(2):
+            terminal.type("fg\n", "inner2"), terminal.type("echo $PS1$PS1\n", "inner2inner2")
+            terminal.type("suspend\n", "Stopped")
     finally:
         os.close(terminal.master)

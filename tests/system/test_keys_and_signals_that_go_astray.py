@@ -77,6 +77,17 @@ def test_a_groups_leader_that_has_read_the_terminal_is_suspended_resumed_and_int
         terminal.type(CONTROL_C, "prompt> ")
 
 
+@AT_A_PROMPT
+def test_control_z_does_nothing_to_a_command_that_ignores_it(lab, launcher):
+    """P1, P31. Otherwise the user's shell would take the command's input."""
+    (lab.scratch / "script").write_text("trap '' TSTP; echo ready; exec sed -u s/^/got-/")
+    with at_a_prompt(lab, lab.client("office", "20ms")) as terminal:
+        terminal.type(f"{launcher} sh ~/script\n", "ready"), terminal.type("one\n", "got-one")
+        terminal.type(CONTROL_Z, "^Z")
+        assert not terminal.shows("Stopped", 2)
+        terminal.type("two\n", "got-two"), terminal.type(CONTROL_C, "prompt> ")
+
+
 @pytest.mark.lab(leases=False)
 @AT_A_PROMPT
 def test_keys_reach_a_groups_leader_that_has_been_rolled_back(lab, launcher):

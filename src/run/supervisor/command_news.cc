@@ -57,7 +57,8 @@ void publish_command() {
   const Process* const first = job().first_process;
   const bool leads = first && first->group == first->pid;
   command_group().set_command(first ? first->real_pid : 0,
-                              leads ? job().processes.groups.real(first->group) : 0);
+                              leads ? job().processes.groups.real(first->group) : 0,
+                              first && first->dispositions.ignored & bit_of(SIGTSTP));
 }
 
 CommandReporter::CommandReporter(const std::vector<InheritedStream>& streams) {

@@ -4,6 +4,7 @@
 
 #include "run/supervisor/mappers.h"
 #include "run/supervisor/output/worker.h"
+#include "run/supervisor/start/command_group.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -84,6 +85,7 @@ void start_reaper(Checkpoints& checkpoints) {
       if (is_forgotten(info, checkpoints)) {
         ::waitpid(info.si_pid, nullptr, 0);
       } else {
+        if (info.si_code == CLD_STOPPED) command_group().note_stop(info.si_pid, info.si_status);
         reap(info.si_pid, checkpoints);
       }
     }

@@ -5,10 +5,14 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
+#include <iterator>
+#include <sstream>
 
 #include "base/durable.h"
 #include "base/fd.h"
@@ -24,13 +28,29 @@ CommandGroup* shared = nullptr;
 
 Fd open_terminal() { return Fd(::open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)); }
 
+// The kernel shows the signal until the parent has taken that news. Where it shows none, as before
+// Linux 5.17 or for a set-user-id program, any stop counts.
+bool seems_stopped_for_terminal(pid_t pid) {
+  constexpr size_t kStartOfStack = 25, kExitCode = 49;  // counted from the state
+  const auto status = read_file("/proc/" + std::to_string(pid) + "/stat");
+  if (!status) return false;
+  std::istringstream words(status->substr(status->rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(words), {});
+  if (fields.size() <= kExitCode || fields[0] != "T") return false;
+  utsname kernel{};
+  ::uname(&kernel);
+  return ::strverscmp(kernel.release, "5.17") < 0 || fields[kStartOfStack] == "0" ||
+         asks_for_terminal(std::stoi(fields[kExitCode]));
+}
+
 // For the terminal, before the scout joined. The asker may have had no core to stop on since.
 bool may_have_asked(pid_t group) {
   const auto names = list_folder("/proc");
   return names && std::ranges::any_of(*names, [&](const std::string& name) {
            const auto pid = static_cast<pid_t>(std::strtol(name.c_str(), nullptr, 10));
            return pid > 0 && pid != ::getpid() && ::getpgid(pid) == group &&
-                  (pending_signals(pid) & (bit_of(SIGTTIN) | bit_of(SIGTTOU)) || is_stopped(pid));
+                  (pending_signals(pid) & (bit_of(SIGTTIN) | bit_of(SIGTTOU)) ||
+                   seems_stopped_for_terminal(pid));
          });
 }
 
@@ -55,7 +75,8 @@ Status CommandGroup::make() {
   return {};
 }
 
-void CommandGroup::set_command(pid_t real_pid, pid_t earlier_group) {
+void CommandGroup::set_command(pid_t real_pid, pid_t earlier_group, bool ignores_stop) {
+  ignores_stop_ = ignores_stop;
   earlier_group_ = earlier_group;
   command_ = real_pid;
 }
@@ -77,7 +98,33 @@ bool CommandGroup::repeat(int signal, pid_t sender) {
   if (signal == SIGCONT) has_had_stop_ = false;
   if (signal == SIGTSTP || signal == SIGCONT) is_suspended_ = signal == SIGTSTP;
   const pid_t group = second_group();
+  if (signal == SIGCONT && group && group == taker_) {
+    const Fd terminal = open_terminal();
+    if (::tcgetpgrp(terminal.get()) == ::getpgrp()) ::tcsetpgrp(terminal.get(), taker_.exchange(0));
+  }
   return group && ::kill(-group, signal) == 0;
+}
+
+bool CommandGroup::runs_on_after_stop() {
+  const pid_t command = command_;
+  if (!command || is_stopped(command)) return false;
+  // The runtime catches a signal that the program ignores on a guess.
+  const uint64_t ignored =
+      signals_of(command, "SigIgn:") | (ignores_stop_ ? signals_of(command, "SigCgt:") : 0);
+  if (!(ignored & bit_of(SIGTSTP))) return false;
+  is_suspended_ = false;
+  return true;
+}
+
+void CommandGroup::note_stop(pid_t child, int signal) {
+  if (will_continue_after(signal) && is_member(child, second_group())) asker_ = second_group();
+}
+
+bool CommandGroup::note_if_taken(int terminal) {
+  const pid_t group = second_group();
+  if (!group || ::tcgetpgrp(terminal) != group) return false;
+  taker_ = group;
+  return true;
 }
 
 bool CommandGroup::has_borrowed(int terminal) const {
@@ -134,7 +181,7 @@ void CommandGroup::scout(pid_t first_group, int leader) {
         ::tcsetpgrp(terminal.get(), first_group);
       continue;
     }
-    if (join_second_group()) is_asked = may_have_asked(::getpgrp());
+    if (join_second_group()) is_asked = may_have_asked(::getpgrp()) || asker_ == ::getpgrp();
     if (second_group() == ::getpgrp() && !is_suspended_ && std::exchange(is_asked, false))
       lend(terminal.get());
   }

@@ -19,7 +19,7 @@ class CommandGroup {
 
   // For whoever starts or resumes the command. After a rollback, a group that it has made bears the
   // id of an earlier real process: that is `earlier_group`.
-  void set_command(pid_t real_pid, pid_t earlier_group = 0);
+  void set_command(pid_t real_pid, pid_t earlier_group = 0, bool ignores_stop = false);
   void signal_command(int signal) const;
 
   // For the first group's leader, with its signals blocked. If it has a terminal, this leaves a
@@ -29,8 +29,15 @@ class CommandGroup {
   // Takes a signal that the caller's group has had. False if there is no second group to repeat it
   // to, or the caller does not lead the first: the command would then have left that anyway.
   bool repeat(int signal, pid_t sender);
+  // After a SIGTSTP. True if the command ignores it, and the job is then not suspended either.
+  bool runs_on_after_stop();
+  // For a parent that is about to take the news of a stop, which the scout cannot see after that.
+  void note_stop(pid_t child, int signal);
 
   bool has_borrowed(int terminal) const;
+  // Whether the second group has taken the terminal by itself, as a shell does. If so, it gets that
+  // back when the job is next continued in the foreground.
+  bool note_if_taken(int terminal);
   // For the first group, as when `less` at the end of the pipeline reads. False unless it was lent.
   bool take_terminal_back() const;
   // Whether the scout will end a stop of the command by this signal, if the job has the terminal.
@@ -45,6 +52,8 @@ class CommandGroup {
   void lend(int terminal);
 
   std::atomic<pid_t> command_ = 0, earlier_group_ = 0, scout_ = 0, borrower_ = 0;
+  std::atomic<pid_t> asker_ = 0, taker_ = 0;  // groups: see note_stop() and note_if_taken()
+  std::atomic<bool> ignores_stop_ = false;
   std::atomic<bool> is_suspended_ = false;  // from Ctrl-Z until the job is continued
   std::atomic<bool> has_had_stop_ = false;  // the first group's next SIGTSTP is the scout's
 };

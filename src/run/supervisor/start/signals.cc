@@ -90,6 +90,8 @@ std::optional<Signals::Heard> Signals::hear_stop(int signal, GroupWitness& witne
       // Under `ssh -t` no shell could continue us. The kernel sees that only if no checkpoint has
       // stayed behind in our group.
       const bool has_left = command_group().repeat(signal, 0);
+      if (signal == SIGTSTP && command_group().runs_on_after_stop())
+        return take_pending(set_of({signal})), std::nullopt;
       if (has_left && ::getsid(0) == ::getpid()) take_pending(set_of({signal}));
       let_pending_act(signal);
       if (!is_pending(SIGCONT)) command_group().repeat(SIGCONT, 0);

@@ -163,7 +163,7 @@ void OwnTerminal::start_session(pid_t front, pid_t front_group, Child child) {
     if (signal == SIGCONT || (is_from_terminal && is_for_foreground(signal)))
       command_group().repeat(signal, info.si_pid);
     // An editor that has read Ctrl-Z stops its group by itself.
-    if (signal == SIGTSTP) ::kill(front, signal);
+    if (signal == SIGTSTP && !command_group().runs_on_after_stop()) ::kill(front, signal);
     if (is_from_terminal && (signal == SIGINT || signal == SIGQUIT))
       ::kill(front_group > 1 ? -front_group : front, signal);
   });
@@ -217,7 +217,8 @@ void OwnTerminal::stop_like(pid_t command) const {
   if (copier_) return copier_->stop_like(command);
   const Result<Fd> terminal = open_file("/dev/tty", O_RDONLY | O_NONBLOCK);
   const bool is_ours = terminal && (::tcgetpgrp(terminal->get()) == ::getpgrp() ||
-                                    command_group().has_borrowed(terminal->get()));
+                                    command_group().has_borrowed(terminal->get()) ||
+                                    command_group().note_if_taken(terminal->get()));
   // A SIGCONT that we have yet to pass on will continue it.
   if (is_ours && is_still_stopped(command) && !is_pending(SIGCONT)) ::kill(0, SIGTSTP);
 }

@@ -270,12 +270,13 @@ void pass_on_relayed(pid_t relay, siginfo_t info) {
   sys(SYS_rt_sigqueueinfo, process->real_pid, signal, &info);
 }
 
-uint64_t pending_signals(pid_t pid) {
-  constexpr std::string_view kLabel = "ShdPnd:";
+uint64_t signals_of(pid_t pid, std::string_view label) {
   const std::string status = status_of(pid);
-  const size_t at = status.find(kLabel);
-  return at == status.npos ? 0 : std::strtoull(&status[at + kLabel.size()], nullptr, 16);
+  const size_t at = status.find(label);
+  return at == status.npos ? 0 : std::strtoull(&status[at + label.size()], nullptr, 16);
 }
+
+uint64_t pending_signals(pid_t pid) { return signals_of(pid, "ShdPnd:"); }
 
 void send_overdue_signals(Time now) {
   job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {

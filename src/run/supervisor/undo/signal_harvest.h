@@ -43,6 +43,8 @@ class SignalHarvest {
 
 // A signal that the relay with this pid has got.
 void pass_on_relayed(pid_t relay, siginfo_t info);
+// The set that has this label in /proc/PID/status.
+uint64_t signals_of(pid_t pid, std::string_view label);
 // Those that wait for a real process as a whole.
 uint64_t pending_signals(pid_t pid);
 // Sends what has long awaited redelivery, and processes are still not ready for. Needs the job's

@@ -1,0 +1,15 @@
+# Ctrl-Z suspended a job whose command ignored it
+
+Found by: a tester of the fixes to jobs
+
+**How it showed.** After `trap '' TSTP`, Ctrl-Z still gave "Stopped" and a prompt, while the command ran on without its terminal.
+
+**Cause.** `ahead run` is in the foreground group too, and always stopped with it. So did `ahead shell`.
+
+**Fix.** They do not if the command ignores `SIGTSTP` and is not stopped.
+
+**Not fixed.** They still stop for a command that catches the signal and goes on. Waiting to see what its handler does would keep the prompt away on a cut link.
+
+**Cost.** Up to three reads of `/proc` for each Ctrl-Z.
+
+**Test.** `test_control_z_does_nothing_to_a_command_that_ignores_it`.
