@@ -17,7 +17,7 @@ Reading found three more of the kind:
   Now whichever gets the lock stops the process again. This one has no test of its own.
 
 The same loop then lost none of 20,396, but one command was still stopped again after `fg`. A parked clone takes a key's signal to look at it, and puts it back.
-One that had had no core took the `SIGTSTP`, was stopped by the rollback, and put it back after the `SIGCONT`. It now looks for that first.
+One that had had no core took the `SIGTSTP`, was stopped by the rollback, and put it back after the `SIGCONT`. It now looks for that first, and none of 23,237 failed.
 
 **Wrong guess.** That tcsh mattered. bash lost as many.
 

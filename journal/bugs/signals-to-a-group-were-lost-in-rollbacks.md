@@ -10,6 +10,10 @@ they were sent to `ahead run` alone.
 in `kernel/signal_log.cc` takes it for the copy of a logged one. The supervisor sends none, since the group has had it.
 
 **Fix.** None yet. Drop only the copies of signals that were sent after the checkpoint was made. Those that were pending then have none, and the
-kernel does not say how many they were. So a process with a pending real-time signal could wait instead of being cloned. That is untried.
+kernel does not say how many they were.
+
+**Tried and failed.** A process with an outsider's real-time signal pending waited instead of being cloned, and a clone expired if one came during its fork. The test then failed in nine runs
+of nine, and the three that were examined had not ended after 100 s. Probably a program that waits falls behind the burst and so waits for good, while each attempt at a checkpoint goes through
+every pending signal. So the cause is still unconfirmed.
 
 **Test.** `test_real_time_signals_to_a_jobs_group_all_arrive_through_rollbacks`.
