@@ -174,7 +174,17 @@ class BackupSource {
   bool is_own_ = false;
 };
 
+// The reply has the inode and its lists too, all of one moment.
+Result<Inode> note_folder(client::DirectLink& link, Ino folder, BackupVolume& below) {
+  auto reply = link.ask(FetchXattrs{folder});
+  AHEAD_TRY(reply);
+  std::ranges::move(reply->facts.lists, std::back_inserter(below.lists_above));
+  if (!reply->xattrs.empty()) below.xattrs_above.push_back({folder, std::move(reply->xattrs)});
+  return reply->facts.inodes.at(0);
+}
+
 Status note_folders_above(client::DirectLink& link, BackupVolume& volume) {
+  AHEAD_TRY(assign(volume.share_root.emplace(), note_folder(link, Ino::root, volume)));
   const auto names = names_on(volume.path);
   AHEAD_TRY(names);
   Ino parent = Ino::root;
@@ -182,12 +192,7 @@ Status note_folders_above(client::DirectLink& link, BackupVolume& volume) {
     const auto found = look_up(link, parent, name);
     AHEAD_TRY(found);
     parent = found->ino;
-    // The reply has the inode and its lists too, all of one moment.
-    auto reply = link.ask(FetchXattrs{parent});
-    AHEAD_TRY(reply);
-    volume.above.push_back(reply->facts.inodes.at(0));
-    std::ranges::move(reply->facts.lists, std::back_inserter(volume.lists_above));
-    if (!reply->xattrs.empty()) volume.xattrs_above.push_back({parent, std::move(reply->xattrs)});
+    AHEAD_TRY(assign(volume.above.emplace_back(), note_folder(link, parent, volume)));
   }
   return {};
 }

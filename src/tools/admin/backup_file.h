@@ -20,9 +20,10 @@ struct BackupVolume {
   std::vector<Inode> above;
   std::vector<ListsOf> lists_above;
   std::vector<XattrsOf> xattrs_above;
+  std::optional<Inode> share_root;  // as new as those; an earlier release wrote none
 
   AHEAD_FIELDS(root, path, group)
-  AHEAD_ADDED_FIELDS(above, lists_above, xattrs_above)
+  AHEAD_ADDED_FIELDS(above, lists_above, xattrs_above, share_root)
 };
 
 inline const Error kInconsistentBackup = {EIO,

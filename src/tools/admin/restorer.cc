@@ -43,6 +43,7 @@ Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
     for (const ListsOf& of : below.lists_above) lists_above_[of.ino] = of.lists;
     for (const XattrsOf& of : below.xattrs_above) xattrs_above_[of.ino] = of.bytes;
     size_t depth = std::ranges::count(top, '/');
+    if (depth == 0 && below.share_root) way_[top].like = *below.share_root;
     if (depth > 0 && depth <= below.above.size()) way_[top].like = below.above[depth - 1];
     for (size_t end = top.size(); end != path.npos; depth++) {
       end = path.find('/', end + 1);
@@ -107,7 +108,7 @@ Inode Restorer::as_wall(Inode folder) {
   folder.mode &= ~(S_IRWXG | S_IRWXO) | (has_same_list && later.gid == folder.gid ? later.mode : 0);
   if (later.uid != folder.uid) folder.uid = 0;
   progress_.warn(
-      path->second +
+      (path->second.empty() ? "/" : path->second) +
       " had been closed since its snapshot, so it is closed here too, for the volumes below it.");
   return folder;
 }
