@@ -8,6 +8,9 @@ Found by: a tester of the fixes to the operator's tools
 **Cause.** Read in the code: `SourceMounts::remember` writes below `$HOME/.local` after the surplus has been counted, and the verifying pass finds
 that. By the code the next run deletes the note, so runs fail in turn, and every other one has no guard against a missing mount.
 
-**Fix.** None yet. Protect the note and the folders that lead to it, as an excluded path is.
+**Fix.** `Surplus::spare` protects the folder of notes, with those of other mirrors, and the folders that lead to it. An exclusion would not do: the
+first note is written after the counting, into folders that may have been counted as surplus.
 
-**Test.** `test_a_mirror_into_the_users_home_verifies` in `test_changes_between_copies.py`.
+**Cost.** A mirror no longer deletes anything in that one folder.
+
+**Test.** `test_a_mirror_into_the_users_home_verifies` and `test_a_mirror_into_the_users_home_keeps_its_note_of_mounts` in `test_changes_between_copies.py`.

@@ -23,7 +23,6 @@ def test_a_restore_shuts_out_nobody_who_could_enter_a_folder_at_both_moments(lab
         assert bob.plain("cat teams/file teams/chip/plan", status=None).output == "notes\nsecret\n"
 
 
-@pytest.mark.known_bug("wall2", controls=("control",))
 @trigger("home")
 def test_a_mirror_into_the_users_home_verifies(lab, case):
     """P54. The source has a mount inside, which the run notes below $HOME."""
@@ -33,7 +32,26 @@ def test_a_mirror_into_the_users_home_verifies(lab, case):
     local(f"HOME={copy if case == 'home' else lab.scratch} {OWN_MOUNTS} sh -ec '{mirror}'", lab.scratch)
 
 
-@pytest.mark.known_bug("wall3", controls=("control",))
+@pytest.mark.parametrize("before", [":", "mkdir -p old/.local/share", "mkdir -p $HOME/.local/surplus"],
+                         ids=["new", "in the source", "with a surplus"])
+def test_a_mirror_into_the_users_home_keeps_its_note_of_mounts(lab, before):
+    home = lab.client("client").mount / "home"
+    local(f"HOME={home}; mkdir -p old/ip disk; touch old/{{1..20}} disk/file; cp -a old $HOME; {before}", lab.scratch)
+    mirror = f"HOME={home} {BIN}/ahead import old {home} --mirror"
+    local(f"{OWN_MOUNTS} sh -ec 'mount --bind disk old/ip; {mirror}; {mirror}; {mirror} --verify-only'", lab.scratch)
+    assert not (home / ".local/surplus").exists()
+    assert "was mounted at the last run" in local(f"rmdir old/ip; {mirror}", lab.scratch, status=1).errors
+
+
+@pytest.mark.parametrize("change, bob_reads", [("-m u:1003:rx", "secret\n"), ("-x u:1002", "")], ids=["wider", "narrower"])
+def test_a_restore_heeds_a_later_list_of_the_shares_root(lab, root, change, bob_reads):  # noqa: F811
+    before = "mkdir -m 755 teams; chmod 750 .; setfacl -m u:1002:rx ."
+    back_up_with_an_older_root(lab, root, before, f"setfacl {change} .", True)
+    with Lab() as new:
+        ahead(f"restore {new.folder} backup", lab.scratch)
+        assert local(f"cat {new.client('bob', user='1002:1002').mount}/teams/chip/plan", status=None).output == bob_reads
+
+
 @trigger("younger")
 def test_a_young_volume_is_restored_behind_the_shares_root_that_closed_it(lab, root, case):  # noqa: F811
     """P83, P122. Bob could never reach that volume."""
@@ -54,7 +72,6 @@ def test_an_exports_dry_run_lists_what_it_would_delete_in_a_folder_that_it_would
     assert f"delete {lab.scratch}/out/work/1\n" in ahead(f"{words} --dry-run", lab.scratch).output
 
 
-@pytest.mark.known_bug("wall5", controls=("control",))
 @trigger("import", "export")
 def test_a_user_mirrors_a_new_extended_attribute_of_her_read_only_file(lab, root, case):  # noqa: F811
     """P54. To set one takes the right to write, which its owner can give herself."""
@@ -68,6 +85,7 @@ def test_a_user_mirrors_a_new_extended_attribute_of_her_read_only_file(lab, root
     os.setxattr(source / "file", "user.state", b"released")
     alice.plain(mirror)
     assert os.getxattr(copy / "file", "user.state") == b"released"
+    assert (copy / "file").stat().st_mode == (source / "file").stat().st_mode
 
 
 @trigger("another kind", "removed")

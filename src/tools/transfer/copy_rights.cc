@@ -130,6 +130,17 @@ Status CopyRights::give_rights(TreeEntry& copy, const TreeEntry& wanted) {
   return {};
 }
 
+Status CopyRights::set_xattrs(TreeEntry& copy, const Xattrs& xattrs) {
+  if (user_.is_root() || (copy.inode.mode & S_IWUSR)) return to_.set_xattrs(copy, xattrs);
+  const TreeEntry before = copy;
+  TreeEntry opened = copy;
+  opened.inode.mode |= S_IWUSR;
+  AHEAD_TRY(give_rights(copy, opened));
+  Status set = to_.set_xattrs(copy, xattrs);
+  if (!set) AHEAD_TRY(give_rights(copy, before));
+  return set;
+}
+
 // The copy can then attain less than was thought.
 bool CopyRights::is_refusal_of_lists(const Status& given, const TreeEntry& copy,
                                      const TreeEntry& wanted) {

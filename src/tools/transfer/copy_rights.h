@@ -16,6 +16,8 @@ class CopyRights {
   // These bring `copy` up to date with what they change.
   Status close_before_filling(const TreeEntry& source, TreeEntry& copy);
   Status give_rights(TreeEntry& copy, const TreeEntry& wanted);
+  // That takes the right to write, which the owner then has until give_rights().
+  Status set_xattrs(TreeEntry& copy, const Xattrs& xattrs);
   bool is_refusal_of_lists(const Status& given, const TreeEntry& copy, const TreeEntry& wanted);
 
  private:

@@ -43,6 +43,13 @@ std::set<std::string> SourceMounts::missing() const {
   return gone;
 }
 
+std::string SourceMounts::folder() const {
+  const std::filesystem::path notes = std::filesystem::path(file_).parent_path();
+  std::error_code closed;
+  if (file_.empty() || (present_ == earlier_ && !std::filesystem::exists(notes, closed))) return {};
+  return std::filesystem::weakly_canonical(std::filesystem::absolute(notes, closed), closed);
+}
+
 Status SourceMounts::remember() const {
   if (present_ == earlier_) return {};
   if (file_.empty()) return Error{ENOENT, "HOME is not set"};

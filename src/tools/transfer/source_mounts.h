@@ -18,6 +18,8 @@ class SourceMounts {
   std::set<std::string> missing() const;
   // For the next run, in the user's home.
   Status remember() const;
+  // The folder of such notes, without symlinks. Empty if it is neither there nor about to be made.
+  std::string folder() const;
 
  private:
   std::string file_;

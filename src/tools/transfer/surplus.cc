@@ -97,6 +97,21 @@ Result<uint64_t> Surplus::add_branch(const TreeEntry& folder, const TreeEntry& e
   return going;
 }
 
+bool Surplus::is_spared(const std::string& path) const {
+  return !spared_.empty() && (is_within(path, spared_) || is_within(spared_, path));
+}
+
+void Surplus::spare(const std::string& folder) {
+  spared_ = folder;
+  for (auto& [path, branch] : branches_) {
+    for (Node& node : branch) {
+      if (!is_spared(node.entry.path) || std::exchange(node.stays, true)) continue;
+      Part& part = parts_.at(branch[0].entry.device);
+      for (uint64_t* count : {&part.entries, &part.surplus, &entries_}) --*count;
+    }
+  }
+}
+
 Status Surplus::check_amount(std::optional<uint64_t> allowed,
                              const std::set<std::string>& unmounted) const {
   const auto refusal = [this](const std::string& why) {
@@ -168,7 +183,8 @@ bool Surplus::goes_whole(const std::string& path) const {
 
 bool Surplus::stays(const std::string& path) const {
   const auto found = branches_.find(path);
-  return found != branches_.end() && std::ranges::all_of(found->second, &Node::stays);
+  if (found == branches_.end()) return is_spared(path);
+  return std::ranges::all_of(found->second, &Node::stays);
 }
 
 Status Surplus::remove(const std::string& path, const Remove& remove_one) {

@@ -20,6 +20,8 @@ class Surplus {
   // For a folder that both trees have, with the whole listing of each.
   Status compare(const TreeEntry& original, const TreeEntry& folder, const TreeEntries& wanted,
                  const TreeEntries& present);
+  // After compare(). Protects that folder and the way to it, even if those are made only later.
+  void spare(const std::string& folder);
   // Fails if there is more than the user has allowed or, if they have not said, suspiciously much.
   // Anything is too much in the copy of a file system that is `unmounted`.
   Status check_amount(std::optional<uint64_t> allowed,
@@ -50,6 +52,7 @@ class Surplus {
   };
 
   bool is_protected(const TreeEntry& entry, const TreeEntry& folder) const;
+  bool is_spared(const std::string& path) const;
   // Returns how many entries would go.
   Result<uint64_t> add_branch(const TreeEntry& folder, const TreeEntry& extra);
 
@@ -61,6 +64,7 @@ class Surplus {
   std::map<std::string, Branch> branches_;
   std::map<dev_t, Part> parts_;
   std::string emptied_folder_;  // one whose source looks like a bare mount point
+  std::string spared_;
   uint64_t entries_ = 0;
 };
 

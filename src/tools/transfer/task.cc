@@ -63,6 +63,8 @@ Result<Amount> measure(Task& task) {
 Status check_surplus(Task& task) {
   const auto mounts = SourceMounts::find(task.tops.source.path, task.tops.copy.path);
   AHEAD_TRY(mounts);
+  task.surplus.spare(mounts->folder());
+  if (task.options.verify_only) return {};
   AHEAD_TRY(task.surplus.check_amount(task.options.max_delete, mounts->missing()));
   // What could not be counted may be the copy of a missing one.
   if (task.options.dry_run || (task.has_unlisted_folders && !mounts->missing().empty())) return {};

@@ -521,7 +521,7 @@ class Pass {
     if (!options_.overwrite && !pair.is_new && !is_unfinished(has) && !same_rights)
       AHEAD_TRY(to_.insist_on_rights(pair.copy));
     if (!same && !pair.is_new) announce("update", pair.copy);
-    if (!same_xattrs) AHEAD_TRY(to_.set_xattrs(pair.copy, merged));
+    if (!same_xattrs) AHEAD_TRY(rights_.set_xattrs(pair.copy, merged));
     return rights_.give_rights(pair.copy, attained);
   }
 
@@ -566,7 +566,7 @@ Result<TransferReport> transfer(Tree& from, Tree& to, const TransferOptions& opt
   Progress& progress = task.progress;
   const Result<Amount> total = measure(task);
   AHEAD_TRY(total);
-  if (options.mirror && !options.verify_only) AHEAD_TRY(check_surplus(task));
+  if (options.mirror) AHEAD_TRY(check_surplus(task));
   const auto run = [&](const char* phase, const TransferOptions& how) -> Result<TransferReport> {
     progress.begin(phase, *total);
     Pass pass(task, how);
