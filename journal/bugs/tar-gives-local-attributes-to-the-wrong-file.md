@@ -10,6 +10,9 @@ no namesake in the working folder, all was right. `getxattr` of `/proc/self/fd/N
 **Cause.** tar names the file `/proc/self/fd/N/NAME`. The runtime resolves that to a folder and a relative path. By the code, `read_local_xattrs`, `hold_access_list` and `statfs`
 in `run/runtime/syscalls/status.cc`, and `pass.cc` for a call that takes no folder, give the kernel `target.path` without `target.base`. So they act on `NAME` in the working folder.
 
-**Fix.** None yet: it is open.
+**Fix.** Those four now put the folder's link in `/proc` before the path, by `Target::drop_base`. We read every other use of a target's path without its base.
+The only one left is the name by which a plain program is started through such a path. That needs another cure, since the folder's descriptor may be closed by then.
 
-**Test.** `test_a_namesake_in_the_working_folder_keeps_its_attribute`, an expected failure.
+**Cost.** None for other paths.
+
+**Test.** `test_local_xattrs_through_proc.py`.

@@ -175,6 +175,7 @@ class Translation {
         resolve(from, path, follow_unless(roles_[i] == 'l'), target, base ? AT_EMPTY_PATH : 0));
     target.use_mount();
     if (base) *base = target.base;
+    if (!base) AHEAD_PASS(target.drop_base());
     call_.arguments[i] = as_word(target.path);
     return 0;
   }

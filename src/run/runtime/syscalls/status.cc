@@ -194,6 +194,7 @@ long hold_access_list(const SyscallArgs& call, Target& file) {
   constexpr std::string_view kName = xattr_of(ListKind::access);
   const long* arguments = call.arguments;
   const auto mode = mode_of_access_list(reinterpret_cast<void*>(arguments[2]), arguments[3]);
+  AHEAD_PASS(file.drop_base());
   if (!mode || readable_text(reinterpret_cast<char*>(arguments[1])) != kName || arguments[4] != 0 ||
       sys(SYS_getxattr, file.path, kName.data(), nullptr, 0) != -ENODATA)
     return kUseMount;
@@ -204,13 +205,14 @@ long hold_access_list(const SyscallArgs& call, Target& file) {
 }
 
 // By a path, since the kernel may know no other to a held file, and a stand-in may be O_PATH.
-long read_local_xattrs(const SyscallArgs& call, const Target& target, bool lists) {
+long read_local_xattrs(const SyscallArgs& call, Target& target, bool lists) {
   const bool by_descriptor = call.number == SYS_fgetxattr || call.number == SYS_flistxattr;
   if (by_descriptor && !descriptor(target.fd).is_stand_in) return call_now(call);
   const OwnedFd held(target.held ? reach_held(FileId::of(target.status)) : -1);
   Path link;
   if (target.held) AHEAD_PASS(held.get());
   if (target.held) set_path_by_descriptor(link, static_cast<int>(held.get()));
+  AHEAD_PASS(target.drop_base());
   const bool follows = target.held || target.kernel_follows;
   const long number =
       lists ? (follows ? SYS_listxattr : SYS_llistxattr) : (follows ? SYS_getxattr : SYS_lgetxattr);
@@ -396,7 +398,8 @@ long sys_statfs(const SyscallArgs& call) {
     const OwnedFd held(reach_held(FileId::of(target.status)));
     return held.get() < 0 ? held.get() : sys(SYS_fstatfs, held.get(), call.arguments[1]);
   }
-  if (!target.in_share) return sys(SYS_statfs, target.path, call.arguments[1]);
+  if (!target.in_share)
+    return target.drop_base() ?: sys(SYS_statfs, target.path, call.arguments[1]);
   const VolumeId volume = volume_of(target.inode.ino);
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!writable(answer)) return -EFAULT;

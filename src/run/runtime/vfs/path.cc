@@ -84,6 +84,14 @@ void Target::use_mount() {
   path = through.c_str();
 }
 
+long Target::drop_base() {
+  if (base == AT_FDCWD || *path == '/') return 0;
+  set_path_by_descriptor(original, std::exchange(base, AT_FDCWD));
+  const bool fits = original.append("/") && original.append(path);
+  path = original.c_str();
+  return fits ? 0 : -ENAMETOOLONG;
+}
+
 long resolve(int base, const char* path, Follow follow, Target& target, int at_flags) {
   if (!path && at_flags & AT_EMPTY_PATH) path = "";
   thread().stall.subject.path = path;

@@ -17,6 +17,9 @@ struct Target {
   int at_flags() const { return kernel_follows ? 0 : AT_SYMLINK_NOFOLLOW; }
   // Sets `base` and `path` so that they reach a file of the share through the plain mount.
   void use_mount();
+  // Makes `path` do without `base`, for a call that takes no folder. Its path can still have led to
+  // one: tar sets attributes on /proc/self/fd/FOLDER/NAME.
+  long drop_base();
   // Before the kernel is asked about a local file.
   void start_looking();
 
