@@ -1,0 +1,50 @@
+"""Group 1 has lost its disk, and is restored beside a group 2 that has lost nothing."""
+import time
+
+import pytest
+from cluster_rig import data
+from controls import trigger
+from harness import ahead, eventually
+
+pytestmark = pytest.mark.lab(servers=2, groups=2)
+
+
+def back_up(lab):
+    """Returns root's client."""
+    root = lab.client("root", user="0:0")
+    root.plain("mkdir -m 755 teams")
+    lab.volume("create", "teams/chip --mode 755", group=2), lab.volume("create", "tools", group=1)
+    root.plain("umask 022; echo old | tee readme tools/cc teams/chip/plan")
+    ahead(f"backup {lab.folder} sunday", lab.scratch)
+    return root
+
+
+def lose_group_1(lab, root):
+    root.daemon("stop")
+    time.sleep(2)  # Group 2 fetches the table of volumes several times a second.
+    lab.server(1, "stop"), lab.server(1, "wipe")
+    (data(lab, 1) / "found").touch()
+    lab.server(1, "start")
+    eventually(lambda: any(one["state"].startswith("lost") for one in lab.volumes().values()))
+
+
+def restore(lab, options="", status=None):
+    return ahead(f"restore {lab.folder} sunday {options}", lab.scratch, status)
+
+
+def bob_reads(lab, path):
+    return lab.client("bob", user="1002:1002").plain(f"cat {path}", status=None).output
+
+
+@pytest.mark.known_bug("rescue1", controls=("control",))
+@trigger("closed_after_the_backup")
+def test_a_restore_does_not_open_the_way_to_a_survivor(lab, case):
+    """P89, P90. Bob could never read that file, and it is in no backup."""
+    root = back_up(lab)
+    root.plain("chmod 700 teams")
+    if case == "control":
+        ahead(f"backup {lab.folder} sunday", lab.scratch)
+    root.plain("umask 022; echo secret >teams/chip/prices")
+    lose_group_1(lab, root)
+    restore(lab)
+    assert bob_reads(lab, "readme teams/chip/prices") == "old\n"
