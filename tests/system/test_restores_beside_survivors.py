@@ -48,3 +48,14 @@ def test_a_restore_does_not_open_the_way_to_a_survivor(lab, case):
     lose_group_1(lab, root)
     restore(lab)
     assert bob_reads(lab, "readme teams/chip/prices") == "old\n"
+
+
+@pytest.mark.known_bug("rescue2", controls=("control",))
+@trigger("empty")
+def test_a_survivor_that_has_been_emptied_and_closed_is_kept_as_it_is(lab, case):
+    """P12, P85. The removal and the chmod were saved on disks that are still there."""
+    root = back_up(lab)
+    root.plain("rm teams/chip/plan; chmod 700 teams/chip" + "; echo >teams/chip/note" * (case == "control"))
+    lose_group_1(lab, root)
+    restore(lab)
+    assert bob_reads(lab, "readme teams/chip/plan") == "old\n"
