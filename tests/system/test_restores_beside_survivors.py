@@ -59,3 +59,16 @@ def test_a_survivor_that_has_been_emptied_and_closed_is_kept_as_it_is(lab, case)
     lose_group_1(lab, root)
     restore(lab)
     assert bob_reads(lab, "readme teams/chip/plan") == "old\n"
+
+
+@pytest.mark.known_bug("rescue3", controls=("control",))
+@trigger("survivor", "lost")
+def test_a_volume_that_was_renamed_since_the_backup_is_there_once(lab, case):
+    """P134, P232. The table, which group 2 has kept, has it under its number."""
+    root = back_up(lab)
+    if case != "control":
+        lab.volume("rename", "teams/chip teams/cpu" if case == "survivor" else "tools kits")
+    lose_group_1(lab, root)
+    restore(lab)
+    assert sorted(one["volume"] for one in lab.volumes().values()) == [0, 1, 2]
+    ahead(f"backup {lab.folder} monday", lab.scratch)
