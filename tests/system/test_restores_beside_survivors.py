@@ -72,3 +72,15 @@ def test_a_volume_that_was_renamed_since_the_backup_is_there_once(lab, case):
     restore(lab)
     assert sorted(one["volume"] for one in lab.volumes().values()) == [0, 1, 2]
     ahead(f"backup {lab.folder} monday", lab.scratch)
+
+
+@pytest.mark.known_bug("rescue4", controls=("control",))
+@trigger("times_kept")
+def test_a_restore_ends_though_a_tree_was_copied_to_a_survivors_root(lab, case):
+    """P85. `cp -a` gives that root another time of access."""
+    root = back_up(lab)
+    tree = lab.scratch / "tree"
+    root.plain(f"mkdir {tree}; echo new >{tree}/alu; cp {'-r' if case == 'control' else '-a'} {tree}/. teams/chip")
+    lose_group_1(lab, root)
+    restore(lab), restore(lab)
+    ahead(f"backup {lab.folder} monday", lab.scratch)

@@ -1,0 +1,13 @@
+# A restore did not know a survivor whose times were set
+
+Bug: rescue4
+Found by: a tester of the operator's tools
+
+**How it showed.** Group 1 lost its disk, group 2 survived, and the share was restored from a backup. After the backup, `cp -a tree/. VOLUME` had run.
+Each restore said to move the survivor's files away, and its marker stopped every backup.
+
+**Cause.** Read in the code: `ShareRestore::has_survived` knows a volume by its root's time of access, which programs set.
+
+**Fix.** None yet: it is open.
+
+**Test.** `test_a_restore_ends_though_a_tree_was_copied_to_a_survivors_root` in `test_restores_beside_survivors.py`.
