@@ -84,3 +84,14 @@ def test_a_restore_ends_though_a_tree_was_copied_to_a_survivors_root(lab, case):
     lose_group_1(lab, root)
     restore(lab), restore(lab)
     ahead(f"backup {lab.folder} monday", lab.scratch)
+
+
+@pytest.mark.known_bug("rescue5", controls=("control",))
+@trigger("volume_first")
+def test_the_root_volume_is_restored_after_the_one_that_was_called_lost(lab, case):
+    """P83. `ahead volume list` and recovery.md both name the first command, and call the root volume served."""
+    lose_group_1(lab, back_up(lab))
+    if case != "control":
+        restore(lab, "--volume tools")
+    restore(lab), restore(lab, "--volume /")
+    assert bob_reads(lab, "readme tools/cc teams/chip/plan") == "old\n" * 3
