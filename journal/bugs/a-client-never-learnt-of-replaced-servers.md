@@ -11,3 +11,4 @@ but the manual says that they find it when it leads.
 **Fix.** None yet: it is open.
 
 **Test.** `test_a_client_outlasts_one_failure_after_two_machines_have_been_replaced` in `test_clients_of_replaced_servers.py`.
+It showed the bug in only 6 of 20 runs under load, so it may pass by chance.

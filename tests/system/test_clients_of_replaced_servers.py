@@ -5,7 +5,7 @@ from controls import trigger
 from harness import eventually
 
 
-@pytest.mark.known_bug("rescue7", controls=("control",))
+@pytest.mark.known_bug("rescue7", controls=("control",), race=True)
 @pytest.mark.lab(servers=3, seconds=115)
 @trigger("list_from_before")
 def test_a_client_outlasts_one_failure_after_two_machines_have_been_replaced(lab, case):
