@@ -50,7 +50,6 @@ def test_a_restore_does_not_open_the_way_to_a_survivor(lab, case):
     assert bob_reads(lab, "readme teams/chip/prices") == "old\n"
 
 
-@pytest.mark.known_bug("rescue2", controls=("control",))
 @trigger("empty")
 def test_a_survivor_that_has_been_emptied_and_closed_is_kept_as_it_is(lab, case):
     """P12, P85. The removal and the chmod were saved on disks that are still there."""

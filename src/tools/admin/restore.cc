@@ -69,6 +69,15 @@ class ShareRestore {
                   << ", and here it is volume " << uint32_t(*id)
                   << ": check what names it by number, such as `ahead host add --volumes`.\n";
       }
+      if (id && has_several_ && !volume.path.empty()) {
+        const auto is_kept = has_survived(*id, volume);
+        AHEAD_TRY(is_kept);
+        if (*is_kept) {
+          std::cerr << "/" << volume.path << " has survived, and is kept as it is.\n";
+          survivors++;
+          continue;
+        }
+      }
       const Status filled = id ? fill(*id, volume) : id.error();
       if (filled) {
         done_.insert(*id);
@@ -81,15 +90,6 @@ class ShareRestore {
         if (*is_restored) AHEAD_TRY(name_volumes_in(volume));
       }
       if (volume.path.empty()) return filled.error();
-      if (id && has_several_ && filled.error().code == ENOTEMPTY) {
-        const auto is_kept = has_survived(*id, volume);
-        AHEAD_TRY(is_kept);
-        if (*is_kept) {
-          std::cerr << "/" << volume.path << " has survived, and is kept as it is.\n";
-          survivors++;
-          continue;
-        }
-      }
       const Error why{filled.error().code, "/" + volume.path + ": " + filled.error().message};
       // What users have done in the place of one volume must not hold up the others.
       const bool is_occupied = std::ranges::count(std::array{ENOTEMPTY, EEXIST, ENOTDIR}, why.code);
@@ -356,7 +356,7 @@ class ShareRestore {
     const auto link = reach_as_administrator(arguments_, id);
     AHEAD_TRY(link);
     const Inode& root = (*link)->welcome().root;
-    return root.atime == saved->atime && root.ctime >= saved->ctime;
+    return root.version != 0 && root.atime == saved->atime && root.ctime >= saved->ctime;
   }
 
   Result<Inode> root_in_backup(const BackupVolume& volume) const {
