@@ -8,6 +8,15 @@ of 80 ms. With a file it never was. The manual says that a release takes up to 0
 
 **Cause.** By the code: The kernel does not wait for a folder's release, and nothing like `warn_of_last_close` precedes it.
 
-**Fix.** None yet. Have a refused asker ask the holder's mount, as for a kept lock, and let that look at `/proc` again.
+**Fix.** None. These were weighed against the code, and not built:
 
-**Test.** `test_a_lock_is_free_for_a_colleague_once_its_holder_has_ended`, an expected failure.
+- Asking the holder's mount is the only exact way, since the holder can end without its daemon running at all. The servers recall only kept locks,
+  which their keeper renews. A folder's lock would need a message of its own.
+- The holder could repeat a file's warning of a last close for as long as it holds the lock. But `Sequencer::test_lock` ignores that warning. If it did
+  not, each colleague's open of the folder would wait half a second or more, and an outage beyond `patience` would cost an idle holder its lock.
+- The asker could wait a while, but does not know the holder's round trip.
+
+The fix of known14 stays: without it, two machines hold the lock at once and lose updates.
+
+**Test.** `test_a_lock_is_free_for_a_colleague_once_its_holder_has_ended`, an expected failure. At first it raced the release over a slow link, which a
+loaded machine could lose. It now pauses the holder's daemon.

@@ -10,6 +10,13 @@ a cost, but the manual does not.
 **Cause.** By the code: `FolderLocks::confirm_for` waits inside a request for which the kernel holds the lock of `out`'s folder. Others wait for that
 in the kernel.
 
-**Fix.** None yet. Answer such a request with `ESTALE`, and wait in a request of the second walk for which the kernel holds no lock.
+**Fix.** None. These were weighed, and not built:
+
+- `ESTALE`, and a wait in the second walk. For `>out` in the working folder, the kernel takes that folder's lock before its first request, in either
+  walk. A second `ESTALE` reaches the program.
+- Answering the look-up at once would show what the colleague is changing, and the `create` that follows holds the same lock.
+- An error would fail a script whose `flock` has succeeded.
+
+The fix of known14 stays: without it, two machines hold the lock at once and lose updates.
 
 **Test.** `test_a_waiter_for_a_colleagues_lock_holds_up_no_other_program`, an expected failure.
