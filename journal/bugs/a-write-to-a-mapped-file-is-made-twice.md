@@ -13,3 +13,5 @@ Under the next daemon the job wrote again over that, and ended with 0. So it doe
 **Test.** `test_a_change_to_a_mapped_file_is_saved_once`.
 
 **Wrong guesses.** None.
+
+**An attempt.** [The one for inherited files](a-change-to-an-inherited-file-is-made-twice.md) passed the case of `pwrite` too, and was left out with it. The store was not tried.
