@@ -27,7 +27,7 @@ new testers, all of them models, have found since.
 | The fixes of folders' locks, mappings and shared hosts | deb3428a | 1 | | 4 | 2 | 7 |
 | The fixes of the tools and the sequencer; a record | deb3428a | | 1 | | 5 | 3 |
 
-The tester of upgrades also met [a bug of the check itself](bugs/a-check-removed-the-machines-etc.md). Nothing has run on Linux 6.1 or through NFS since then.
+The tester of upgrades also met [a bug of the check itself](bugs/a-check-removed-the-machines-etc.md).
 
 Of the first 18 finds that came from the fixes, seven came from one removal, that of leased mappings. We had taken "let the kernel do it" for exact. But the kernel's mapping belongs to a mount,
 which dies with its daemon, and a job is promised to outlast that.
@@ -56,7 +56,13 @@ which dies with its daemon, and a job is promised to outlast that.
 | ec6f3d84 | The recorder, ten minutes | 92001 | 96,695 | 483 | 15 of one version with two times, and 2 of one unreported change of a time. The first is carry1, and the second was made by a process that had outlived its command |
 | f3797b30 | The recorder, with groups down and old disks, four runs | 91401 to 91403, 91406 | 96,062 | 825 | 1 of carry1, down11, and a fault of its harness |
 | | `./dev history --harsh` | 91404 | 27,540 | 171 | 2 bystanders: down10, and one not traced |
-| deb3428a | The recorder, ten minutes | 771903 | 38,646 | 426 | 2 of a write that was saved after its `ahead shell` had ended, probably by a process that outlived the command, and a job that failed as its daemon was killed; not traced |
+| deb3428a | The recorder, ten minutes | 771903 | 38,646 | 426 | 2 of a write that was saved after its `ahead shell` had ended, probably by a process that outlived the command, and a job that failed as its daemon was killed. The first is wall7, and the second probably remap1 |
+| 43d23202 | The recorder | 91701 | 29,748 | 115 | None |
+| | The same, with groups down | 91702 | 27,921 | 130 | 2, which its tester put down to kills for a lost lock |
+| | The same, upgrading from 0.3.0 | 91703 | 33,662 | 123 | 2 like record1, on the client that was not upgraded |
+| | The same, from f3797b30 | 91704 | 32,695 | 113 | None |
+| | `./dev history --harsh` | 91705 | 48,078 | 200 | audit6, and 2 bystanders, not traced |
+| | The same, with full disks and moves | 91706 | 42,583 | 88 | audit6 |
 
 Violations were traced by their symptoms. Of the acceptance check's seven promises, six held on 83594aa0. Its storm failed in two runs of four, and in three of four on 00b2a39c, by late bystanders at
 loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run. Three storms of 3,300 processes on 00b2a39c each rolled back exactly the 301 that they should.
@@ -64,6 +70,18 @@ loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run.
 A rolling upgrade from 00b2a39c held under `./dev history`, with seed 9141, 38,304 operations and 264 faults. Three clusters that it had left opened whole, and 15 restores of its backups matched.
 
 Only 81 of the mount's and the jobs' tests ran on Linux 6.1. Five were skipped, and two timed out under emulation and passed in quieter guests.
+
+On 43d23202, 43 tests through NFS passed on that kernel, and 7 failed as expected. Of 108 newer tests of jobs and mounts, 100 passed there and 5 were skipped. One needs Linux 6.9, one ran out of patience, and one got `SIGBUS`.
+
+The last pass, on 43d23202, found 6 bugs in the core, of which 5 came from the fixes, 4 with real tools, and 7 in recovery. Four lose data, two are of security, five give wrong answers, and six crash or hang.
+A tester of the fixes that followed found one more, last1, which came from them.
+
+Fixes for gateway4, gateway6, kernel8, and parts of keep4 and cover3 were written, but came too late for a tester and the whole suite, and were left out.
+
+## What the servers pay
+
+`./dev bench firm` ran three times on 12ccd180, in turn with 00b2a39c, on 32 idle cores. [Scale](../docs/scale.md#the-load) has the new figures. 00b2a39c confirmed 199,000 to 200,000 a second.
+Its 99% took 164, 164 and 170 ms, and 184 ms in each run beside a long write. So the fixes cost nothing that we could tell from noise.
 
 ## What the main job pays
 

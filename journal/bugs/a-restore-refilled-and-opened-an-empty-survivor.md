@@ -8,6 +8,8 @@ Its files came back under mode 755, and the restore exited with 0.
 
 **Cause.** Read in the code: `ShareRestore::run` asks `has_survived` only after `fill` has given ENOTEMPTY.
 
-**Fix.** None yet: it is open.
+**Fix.** The restore asks whether a volume has survived before it tries to fill it. A root that was lost is no survivor.
 
-**Test.** `test_a_survivor_that_has_been_emptied_and_closed_is_kept_as_it_is` in `test_restores_beside_survivors.py`.
+**Cost.** One more pass over the backup's tree for each volume. It was not measured.
+
+**Test.** `test_a_survivor_that_has_been_emptied_and_closed_is_kept_as_it_is`.
