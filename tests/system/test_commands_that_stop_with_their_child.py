@@ -14,7 +14,7 @@ while os.WIFSTOPPED(os.waitpid(child, os.WUNTRACED)[1]):
     os.kill(os.getpid(), signal.SIGSTOP), os.kill(child, signal.SIGCONT)"""
 
 
-@pytest.mark.known_bug("last1", controls=["control"])
+@pytest.mark.known_bug("last1", controls=["control"], race=True)
 @pytest.mark.parametrize("launcher", [f"{AHEAD} shell --", ""], ids=["job", "control"])
 def test_control_z_suspends_the_script_around_it(lab, launcher):
     """P1, P15."""
@@ -25,7 +25,7 @@ def test_control_z_suspends_the_script_around_it(lab, launcher):
         assert terminal.shows("Stopped", 4)
 
 
-@pytest.mark.known_bug("last1", controls=["control"])
+@pytest.mark.known_bug("last1", controls=["control"], race=True)
 @pytest.mark.parametrize("launcher", [f"{AHEAD} run --", ""], ids=["job", "control"])
 def test_its_shell_hears_of_a_stop_in_the_background(lab, launcher):
     """P1."""
