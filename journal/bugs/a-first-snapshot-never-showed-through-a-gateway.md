@@ -12,4 +12,4 @@ Found by: a tester of the NFS gateway
 **Cost.** None.
 
 **Test.** `test_a_volumes_first_snapshot_changes_the_time_by_which_nfs_clients_keep_its_names`. `test_a_volumes_first_snapshot_shows_within_a_minute` needs a kernel
-with NFS, and has not been run since the fix.
+with NFS, and passes on Linux 6.1.

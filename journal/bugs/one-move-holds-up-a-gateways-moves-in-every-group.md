@@ -11,8 +11,7 @@ By reading, the NFS server takes that lock before its look-ups, so the request t
 **Fix.** The gateway lets the holder of that lock go, as the ordinary mount does. And while only some volumes are down, a thread of the NFS server that looks up, reads, writes or asks for
 attributes there gets `ETIMEDOUT`, which that server turns into "try again later". A write gets it only once it has expired. Changes of names still wait, since a second try could fail for the first's success.
 
-That should also end gateway6, where one upload took all the NFS server's threads. It has been tried only with a thread that is named like them
-(`test_a_thread_of_the_nfs_server_is_told_to_try_later_while_only_its_volume_is_down`), so that bug's test keeps its mark until it has run on a kernel with the real server.
+[One upload](one-upload-took-all-a-gateways-threads.md) needed the same for opens.
 
 **Cost.** NFS machines poll during such an outage, and may take some seconds to notice its end.
 

@@ -52,6 +52,24 @@ def test_the_holder_of_a_flock_that_a_restart_has_ended_overwrites_nobody(lab, c
         assert (holder.finish(status=None).status != 0, place.by_client("cat counter").output) == (True, "3\n"), holder.errors
 
 
+def test_the_holder_of_a_lost_lock_stays_fenced_through_a_second_restart(lab):
+    """The NFS server closes its files as it stops, which is not the holder's close."""
+    gateway = Gateway(lab)
+    with serving(gateway) as mount:
+        place = mount("4")
+        place.by_client("umask 0; touch file released")
+        place.by_nfs(ALICE, "exec 9<>released; flock 9")
+        holder = place.start(ALICE, "exec 9<>file; flock 9; echo locked; read -r _; echo stale | dd of=file",
+                             stdin=subprocess.PIPE)
+        assert holder.read_line() == "locked\n", holder.errors
+        gateway.stop()
+        place.by_client("flock file bash -c 'echo theirs >file'")
+        gateway.start()
+        place.by_nfs(ALICE, "echo free >released")  # for which the machine first opens its files again
+        gateway.stop(), gateway.start(), holder.tell()
+        assert (holder.finish(status=None).status != 0, place.by_client("cat file").output) == (True, "theirs\n"), holder.errors
+
+
 @pytest.mark.parametrize("case", ["restored", "control"])
 def test_a_handle_from_before_a_restore_leads_to_no_other_file(lab, case):
     """A program on an NFS machine has a log open while the gateway moves to a new cluster, restored from a backup. Its next
@@ -124,16 +142,9 @@ os.write(file, b"one"), print("open"), input(), os.write(file, b"two"), os.close
         assert (writer.finish(status=None).errors, place.by_client("cat *").output) == ("", "onetwo")
 
 
-@pytest.mark.known_bug("gateway4", controls=["control"])
 @pytest.mark.parametrize("case", ["restart", "control"])
 def test_a_change_of_names_that_meets_an_orderly_restart_succeeds(lab, case):
-    """P360: clients wait out a restart and go on.
-
-    Programs that make folders and rename files are told EEXIST and ENOENT for changes that have been made, so a build stops.
-
-    stop() in ahead-gateway cuts the connections first and then lets the requests in hand finish, so each of those is made, is
-    never answered, and is sent again to a server that does not remember it. An orderly stop could take no new requests and
-    answer those."""
+    """A mkdir or rename that is made but never answered would be sent again, and give EEXIST or ENOENT."""
     gateway = Gateway(lab)
     with serving(gateway) as mount:
         workers = []
@@ -152,6 +163,20 @@ for n in range(100000):
             gateway.stop()
             gateway.start()
         assert [line for worker in workers for line in worker.finish(status=None).errors.splitlines()[-1:]] == []
+
+
+def test_a_gateway_stops_though_a_write_waits_for_the_servers(lab):
+    gateway = Gateway(lab)
+    with serving(gateway) as mount:
+        place = mount("4")
+        writer = place.start(ALICE, python("""import os
+file = os.open("out", os.O_WRONLY | os.O_CREAT)
+os.write(file, b"text"), print("written"), input(), os.close(file)"""), stdin=subprocess.PIPE)
+        assert writer.read_line() == "written\n", writer.errors
+        gateway.host.link("--cut"), writer.tell(), time.sleep(2)
+        gateway.stop()
+        gateway.host.link("--heal"), gateway.start()
+        assert (writer.finish(status=None).errors, place.by_client("cat out").output) == ("", "text")
 
 
 @pytest.mark.parametrize("case", ["first", "control"])
@@ -177,17 +202,13 @@ def test_a_volumes_first_snapshot_shows_within_a_minute(lab, case):
         eventually(lambda: place.by_nfs(ALICE, "cat .snapshot/monday/file", status=None).output == "text\n", seconds=20)
 
 
-@pytest.mark.known_bug("gateway6", controls=["control"])
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("megabytes", [100, 4], ids=["large", "control"])
 def test_a_group_that_is_down_holds_up_nobody_in_another(lab, megabytes):
     """volumes.md: when a group is down, whatever touches its volumes waits, and all else goes on.
 
     One user on one machine saves one file of 100 MB in such a volume. While the group is down, another user's `cat` in another
-    group's volume, through another mount, then gets no answer.
-
-    Each of the 64 threads that ahead-gateway gives the NFS server takes a piece and waits with it. The daemon never tells the
-    server to have its client try again later (EAGAIN or ETIMEDOUT), though it knows that the group is down."""
+    group's volume, through another mount, is answered, though the file has more pieces than the NFS server has threads."""
     lab.volume("create", "far", group=2)
     gateway = Gateway(lab)
     with serving(gateway) as mount:

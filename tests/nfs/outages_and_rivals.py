@@ -104,7 +104,6 @@ def test_a_save_lands_in_the_file_by_which_a_colleague_has_replaced_the_old_one(
 
 
 @pytest.mark.lab(seconds=600)
-@pytest.mark.known_bug("kernel8", controls=("daemon",))
 @pytest.mark.parametrize("victim", ["script", "daemon"])
 def test_a_writer_waits_for_a_gateway_that_has_been_killed(lab, victim):
     with mounted(lab) as (gateway, place):

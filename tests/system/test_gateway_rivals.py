@@ -126,6 +126,24 @@ def test_a_thread_of_the_nfs_server_is_told_to_try_later_while_only_its_volume_i
     assert centre.plain("cat far/out").output == "new"
 
 
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_df_takes_no_thread_of_the_nfs_server_while_only_its_volume_is_down(lab, centre, gateway):
+    lab.volume("create", "far", group=2)
+    centre.plain("chmod 777 far")
+    server = start_serving(gateway, """
+        libc.prctl(15, b"nfsd")
+        folder = os.open("far", os.O_PATH)
+        print("open"), input()
+        print(outcome(lambda: os.fstatvfs(folder)))""")
+    assert server.read_line() == "open\n", server.errors
+    lab.server(2, "kill"), server.tell()
+    try:
+        eventually(lambda: server.process.poll() is not None, seconds=30)
+    finally:
+        lab.server(2, "start")
+    assert server.finish().output == "ETIMEDOUT\n"
+
+
 def test_nothing_is_saved_to_a_file_that_a_colleague_has_replaced(centre, gateway):
     """The NFS server opens by handle, or shares the open file that it has. ESTALE sends its client back to the name."""
     centre.plain("umask 0; echo old >file; echo new >new")

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import Job, ahead, eventually, local
+from harness.lab import KERNEL
 from test_mount_killed_callers import python
 
 UNDUMPABLE = "ctypes.CDLL(None).prctl(4, 0)"  # PR_SET_DUMPABLE
@@ -41,6 +42,7 @@ def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileg
     assert clients[0].plain("cat log").output == ("near" if "Stale file handle" in errors else "nearfar!")
 
 
+@pytest.mark.skipif(KERNEL < (6, 9), reason="RWF_NOAPPEND came with Linux 6.9")
 def test_an_unseen_pwritev2_can_set_o_append_aside_beyond_the_end(unprivileged):
     assert unprivileged.client("client").plain(python(unprivileged, f"""
         {UNDUMPABLE}

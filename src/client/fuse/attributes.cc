@@ -256,6 +256,7 @@ Status check_access(Request& request, fuse_ino_t node, int wanted) {
 }
 
 Status report_space(Request& request, fuse_ino_t node) {
+  if (MountState::is_exported) AHEAD_TRY(request.note_repeatable());
   const Result<Space> space = request.mount.share.space(ino_of(node));
   AHEAD_TRY(space);
   struct statvfs report = {.f_namemax = kMaxName};

@@ -64,6 +64,7 @@ Result<std::shared_ptr<void>> LockNotes::add(Ino file, uint32_t uid) {
 }
 
 void LockNotes::note_expiry(Ino file, uint32_t uid) {
+  if (is_nfs_server_stopping()) return keep_all();
   for (const auto& machine : silent_machines()) {
     Lost lost{.uid = uid, .path = new_path(file, uid), .machines = {machine}};
     const Status written =
@@ -104,7 +105,9 @@ void LockNotes::note_first_open(Ino file) {
   lift(file, false);
 }
 
-void LockNotes::note_last_close(Ino file) { lift(file, true); }
+void LockNotes::note_last_close(Ino file) {
+  if (!is_nfs_server_stopping()) lift(file, true);
+}
 
 void LockNotes::lift(Ino file, bool has_been_closed) {
   const std::lock_guard lock(mutex_);

@@ -34,7 +34,7 @@ class LockNotes {
 
   // Before the user is given a lock on the file. The note goes with the result.
   Result<std::shared_ptr<void>> add(Ino file, uint32_t uid);
-  // Before the NFS server takes the lock from a machine that has fallen silent.
+  // Before the NFS server takes the lock from a machine that has fallen silent, or as it stops.
   void note_expiry(Ino file, uint32_t uid);
   bool is_fenced(Ino file, uint32_t uid);
   // For when the NFS server opens a file that it did not have open, and when it closes it at last.

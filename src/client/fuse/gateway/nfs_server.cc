@@ -1,5 +1,7 @@
 #include "client/fuse/gateway/nfs_server.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cinttypes>
 #include <sstream>
@@ -83,5 +85,7 @@ bool is_nfs_thread(pid_t thread) {
   const auto name = read_file(concat("/proc/", thread, "/comm"));
   return name && *name == "nfsd\n";
 }
+
+bool is_nfs_server_stopping() { return ::access("/run/ahead-gateway/stopping", F_OK) == 0; }
 
 }  // namespace ahead::client::mount

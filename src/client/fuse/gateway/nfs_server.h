@@ -1,4 +1,4 @@
-// What /proc tells of this machine's NFS server.
+// What we can tell of this machine's NFS server.
 #pragma once
 
 #include <sys/types.h>
@@ -24,5 +24,8 @@ Machines parse_machines(const std::string& text);
 
 // Whether it is one of those that serve NFS requests. In a container those have the number 0.
 bool is_nfs_thread(pid_t thread);
+// Whether packaging/ahead-gateway is stopping it. At its end it lets go of all its clients' locks
+// and files, which those clients still count on.
+bool is_nfs_server_stopping();
 
 }  // namespace ahead::client::mount

@@ -306,7 +306,7 @@ void add_decoded_operations(fuse_lowlevel_ops& all) {
 }
 
 void add_open_file_operations(fuse_lowlevel_ops& all) {
-  all.open = serve<open_file>;
+  all.open = serve_repeatable<open_file>;
   all.read = serve_repeatable<read_bytes>;
   all.write = serve_repeatable<write_bytes>;
   all.getlk = serve<test_lock>;
