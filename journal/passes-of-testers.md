@@ -76,7 +76,7 @@ On 43d23202, 43 tests through NFS passed on that kernel, and 7 failed as expecte
 The last pass, on 43d23202, found 6 bugs in the core, of which 5 came from the fixes, 4 with real tools, and 7 in recovery. Four lose data, two are of security, five give wrong answers, and six crash or hang.
 A tester of the fixes that followed found one more, last1, which came from them.
 
-Fixes for gateway4, gateway6, kernel8, and parts of keep4 and cover3 were written, but came too late for a tester and the whole suite, and were left out.
+Fixes for parts of keep4 and cover3 were written, but came too late for a tester and the whole suite, and were left out.
 
 ## What the servers pay
 
