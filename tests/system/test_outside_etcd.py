@@ -1,5 +1,6 @@
 """Foundings on an etcd that is not the cluster's own, and that is too old, or already has a log under the same prefix."""
 import shutil
+import socket
 import subprocess
 from pathlib import Path
 
@@ -71,6 +72,46 @@ def test_a_second_group_does_not_take_the_first_groups_log_for_its_own(lab, pref
         refuses = not prefix and any("prefix" in server.errors for server in servers)
         return refuses or ahead("cluster", "status", lab.folder, status=None).count("Serving") == 2
     eventually(serves_or_refuses, 100 if prefix else 20)
+
+
+def add_a_second_group(lab, setting):
+    use_an_outside_etcd(lab)
+    fresh_client(lab).plain("head -c 3000000 /dev/urandom >f")
+    ahead("group", "add", lab.folder, *(spare_host(lab, number) for number in (4, 5, 6)))
+    return {number: start_with(lab, number, setting) for number in (4, 5, 6)}
+
+
+def start_with(lab, number, setting):
+    with open(lab.folder / f"server-{number}/server.toml", "a") as config:
+        config.write(f"{setting}\n")
+    return lab.adopt(Job(f"exec {BIN}/ahead server --config server-{number}/server.toml", lab.folder))
+
+
+def await_refusals(servers):
+    def all_have_refused():
+        logs = [server.errors for server in servers.values()]
+        assert not any("it is catching up" in log or "copying the store" in log for log in logs), logs
+        return all("a new cluster.etcd_prefix" in log for log in logs)
+    eventually(all_have_refused)
+
+
+def test_a_second_group_is_refused_though_it_reads_the_log_while_it_waits_for_another_member(lab):
+    """A server begins by asking each member for its release, and a silent one keeps it at that for a second."""
+    host = lab.server_config(1)["listen"].split(":")[0]
+    with socket.create_server((host, 0)) as silent:
+        await_refusals(add_a_second_group(lab, f"etcd = ['{host}:2379', '{host}:{silent.getsockname()[1]}']"))
+
+
+def test_a_refused_group_serves_once_its_servers_have_been_given_a_new_prefix_one_by_one(lab):
+    host = lab.server_config(1)["listen"].split(":")[0]
+    servers = add_a_second_group(lab, f"etcd = ['{host}:2379']")
+    await_refusals(servers)
+    for number in 4, 5, 6:
+        servers[number].process.terminate()
+        servers[number].finish()
+        servers[number] = start_with(lab, number, "etcd_prefix = 'second/'")
+        eventually(lambda found=data(lab, number) / "found": not found.exists())
+    eventually(lambda: ahead("cluster", "status", lab.folder, status=None).count("Serving") == 2)
 
 
 def test_an_outside_etcd_that_can_lose_confirmed_writes_is_refused(lab):

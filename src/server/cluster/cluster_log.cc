@@ -133,8 +133,7 @@ Result<bool> ClusterLog::accept_store() {
   read_timeouts_ = timed_out ? std::min(read_timeouts_ + 1, kMostDoublings) : 0;
   if (!control) return false;
   const auto& [id, start] = control->founding;
-  // An outside etcd may hold the log of others, which LocalMember looks into.
-  if (!context_.config.runs_member() && context_.peers.view().self.founding) return false;
+  if (context_.may_have_foreign_log()) return false;
   if (!context_.config.guest && context_.peers.view().self.has_no_past) context_.peers.join(id);
   if (const Report self = context_.peers.view().self; self.has_no_past || self.founding_id != id)
     return false;

@@ -16,6 +16,9 @@ struct Context {
   const Peers& group = peers;  // of the group's own log, for whose guests `peers` is their own
 
   etcd::Endpoint& own_member() const { return etcd.at(config.own_member()); }
+  // An outside etcd may hold the log of others. Nothing is to be learned from it until LocalMember
+  // has looked into that.
+  bool may_have_foreign_log() const { return !config.runs_member() && group.view().self.founding; }
 };
 
 }  // namespace ahead::server::cluster

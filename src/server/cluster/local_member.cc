@@ -98,7 +98,7 @@ Status LocalMember::run(std::stop_token stop, const std::function<void()>& on_ch
 
 Status LocalMember::admit(std::stop_token stop) {
   const std::string found = in_data(kFoundFile), vouch = in_data(kVouchFile);
-  set_founding(exists(found) && context_.peers.view().self.mark == 0);
+  founding_ = context_.peers.view().self.founding;
   if (!founding_) {
     AHEAD_TRY(remove_tree(found));
     // Without a member of its own, a server has promised etcd nothing.
@@ -138,7 +138,7 @@ Status LocalMember::consult_peers(std::stop_token stop) {
     const Admission admission = founding_ ? judge_founding(view, context_.config.runs_member())
                                           : judge_return(view, wait_for_all);
     if (admission.verdict == Admission::Verdict::rejoin) {
-      set_founding(false);
+      end_founding();
       doubt_ = admission.reason;
       AHEAD_TRY(remove_tree(in_data(kFoundFile)));
       return incarnation_.distrust();
@@ -418,7 +418,7 @@ Status LocalMember::start_voting(uint64_t learner, bool etcd_works) {
     }
     context_.peers.join(control->founding.id);  // another founder may have been first
     AHEAD_TRY(incarnation_.trust());
-    set_founding(false);
+    end_founding();
     return remove_tree(in_data(kFoundFile));
   }
 
@@ -444,9 +444,9 @@ Status LocalMember::start_voting(uint64_t learner, bool etcd_works) {
   return {};
 }
 
-void LocalMember::set_founding(bool founding) {
-  founding_ = founding;
-  context_.peers.publish([&](Report& self) { self.founding = founding; });
+void LocalMember::end_founding() {
+  founding_ = false;
+  context_.peers.publish([](Report& self) { self.founding = false; });
 }
 
 void LocalMember::say(const std::string& trouble) {

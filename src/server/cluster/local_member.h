@@ -52,7 +52,7 @@ class LocalMember {
   void tend(const etcd::api::StatusResponse& status);
   // `learner` is the member's id if it is one.
   Status start_voting(uint64_t learner, bool etcd_works);
-  void set_founding(bool founding);
+  void end_founding();
   void say(const std::string& trouble);
   std::string in_data(const char* name) const { return places_.data + "/" + name; }
 

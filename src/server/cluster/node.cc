@@ -248,7 +248,7 @@ struct Node::Parts {
     std::optional<Position> goal;
     do {
       const Report self = peers.view().self;
-      if (has_caught_up || !self.store_open) {
+      if (has_caught_up || !self.store_open || context.may_have_foreign_log()) {
         goal.reset();
       } else if (goal) {
         has_caught_up = self.applied >= *goal;
@@ -327,8 +327,9 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   const auto doubt =
       options.host ? std::string() : IncarnationFile::recall(folder + "/memory", self);
   AHEAD_TRY(doubt);
-  if (self.mark == 0 && ::access((options.data + "/" + kFoundFile).c_str(), F_OK) == 0)
-    AHEAD_TRY(replace_file(folder + kFounderFile, ""));
+  // Before any thread can read a log: see Context::may_have_foreign_log().
+  self.founding = self.mark == 0 && ::access((options.data + "/" + kFoundFile).c_str(), F_OK) == 0;
+  if (self.founding) AHEAD_TRY(replace_file(folder + kFounderFile, ""));
   std::tie(self.tip_term, self.tip_index) = etcd::read_tip(folder + "/etcd");
   if (self.tip_index > 0)
     log_info("its etcd member's log ends at ", self.tip_index, ", in term ", self.tip_term);

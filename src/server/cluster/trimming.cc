@@ -38,8 +38,8 @@ Position needed_from(const PeerView& view, Position trimmed) {
 
 Status Trimmer::turn(std::stop_token stop, unsigned logs) {
   context_.etcd_log.audit_home();
+  if (context_.may_have_foreign_log()) return {};
   const PeerView view = context_.peers.view();
-  if (view.self.founding && !context_.config.runs_member()) return {};  // it may be others' log
   for (const Report& peer : view.heard) last_released_[peer.id] = peer.released;
   // A sequencer takes the word of an informed server that it has no successor.
   const auto control = view.self.informed ? context_.etcd_log.recent_control(500ms)
