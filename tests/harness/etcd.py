@@ -14,9 +14,11 @@ HEADER = re.compile(rb"\x0a.\x08[\x80-\xff]*[\x00-\x7f]\x10([\x80-\xff]*[\x00-\x
 
 
 def call(pid, method, request=b""):
-    """A gRPC call to a member, with its own credentials."""
+    """A gRPC call to a member, with its own credentials. Empty if there is no answer.
+
+    It needs a deadline: a change that the member has passed on to a leader that is dead is never answered."""
     options = dict(word.split("=", 1) for word in Path(f"/proc/{pid}/cmdline").read_text().split("\0") if "=" in word)
-    return subprocess.run(["curl", "-sk", "--http2", "--noproxy", "*", "--cert", options["--cert-file"],
+    return subprocess.run(["curl", "-sk", "--http2", "--noproxy", "*", "--max-time", "5", "--cert", options["--cert-file"],
                            "--key", options["--key-file"], "-H", "content-type: application/grpc", "-H", "te: trailers",
                            "--data-binary", "@-", f"{options['--advertise-client-urls']}/etcdserverpb.{method}"],
                           input=struct.pack(">BI", 0, len(request)) + request, capture_output=True).stdout[5:]
