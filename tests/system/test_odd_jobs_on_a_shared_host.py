@@ -3,20 +3,25 @@ import os
 import re
 import resource
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
-from harness import PYTHON
+from harness import PYTHON, eventually, local
 from test_job_socket import host, local_protocol_version  # noqa: F401
 from test_shared_host import ALICE, EVE, TEAM, Login
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
 
 
-def odd_job(host, arguments, *launcher):  # noqa: F811
+def start_odd_job(host, arguments, *launcher, **options):  # noqa: F811
     program = shutil.copy(Path(__file__).parent / "programs/odd_job.py", host.lab.scratch)
     script = f"cd /; {PYTHON} {program} {host.folder}/state {local_protocol_version()} {arguments}"
-    return Login(host, EVE).start(script, *launcher).finish(timeout=100)
+    return Login(host, EVE).start(script, *launcher, **options)
+
+
+def odd_job(host, arguments, *launcher):  # noqa: F811
+    return start_odd_job(host, arguments, *launcher).finish(timeout=100)
 
 
 def eves_folder(host, group=EVE):  # noqa: F811
@@ -65,6 +70,24 @@ def test_jobs_that_have_ended_do_not_use_up_the_daemons_descriptors(host, mode):
     print(len(os.listdir(f"/proc/{host.pid}/fd")), "descriptors")
     assert Login(host, ALICE).start("cat file", "timeout", "-sKILL", "20", "ahead", "run", "--").finish().output == "text\n"
     assert len(os.listdir(f"/proc/{host.pid}/fd")) < 4096
+
+
+@needs_root
+def test_a_job_that_has_ended_with_a_batch_unjudged_keeps_no_descriptor_of_its_namespace(host):  # noqa: F811
+    ino = Login(host, EVE).plain("touch file; stat -c %i file").output.strip()
+    job = start_odd_job(host, f"leave_unjudged_batch {eves_folder(host)}/below {ino}", "unshare", "--user",
+                        "--map-current-user", "--mount", stdin=subprocess.PIPE)
+    job.read_line()
+    namespace = os.readlink(f"/proc/{job.process.pid}/ns/mnt")
+    host.link("--cut"), job.tell(), job.finish()
+    eventually(lambda: namespace not in local(f"readlink /proc/{host.pid}/fd/*", status=None).output)
+
+
+@needs_root
+def test_jobs_that_claim_an_earlier_daemon_cannot_leave_folders_to_recover_without_end(host):  # noqa: F811
+    place = eves_folder(host)
+    place.chmod(0)
+    assert odd_job(host, f"leave_dead_jobs {place}/below 6100 1").output.startswith("refused after 51")
 
 
 @needs_root

@@ -186,7 +186,8 @@ void JobServer::finish(Job& job) {
   keep_open(job, {});
   for (const auto& [file, write] : job.long_writes) kept_files_ -= write.is_kept;
   if (job.warmer) std::exchange(job.warmer, {})->stop();
-  if (!job.stream) return;
+  if (!job.stream) return job.temp_place.reset();
+  if (job.temp_place) recoveries_++;  // from now, though its last batches may have long to wait
   job.quiet_at = engine_.job_deadlines().quiet_at(*job.stream);
   engine_.job_deadlines().remove(*job.stream);
   engine_.warnings().forget(*job.stream);
@@ -213,7 +214,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   if (!is_served || std::exchange(job->greeted, true)) {
     return send(*job, JobRefused{"the client is of another version: restart it"});
   }
-  if (recoveries_ >= kMaxRecoveriesOfUser && !hello.former_stream)
+  // There is room for every job of an earlier daemon, since a refusal would end it.
+  if (recoveries_ >= kMaxRecoveriesOfUser + (hello.former_stream ? kMaxJobsOfUser : 0))
     return send(
         *job, JobRefused{"too many of your jobs have left a $TMPDIR that is yet to be recovered"});
   const Result<Fd> index = open_file(engine_.cache().index().path(), O_RDONLY);
@@ -378,12 +380,8 @@ void JobServer::send_unsent(const JobPtr& job) {
   barred_jobs_.erase(job);
   if (!job->socket) engine_.closed_files().end_job(*job->stream);
   if (!job->socket) free_locks_once_quiet(job);
-  if (!job->socket) end_stream(*job->stream, job->temp_place);
-}
-
-bool JobServer::may_send_more(StreamId stream) const {
-  const auto is_it = [&](const JobPtr& job) { return job->stream == stream; };
-  return std::ranges::any_of(jobs_, is_it) || std::ranges::any_of(barred_jobs_, is_it);
+  // Timers and unanswered questions keep the job for longer, and must not keep its descriptors.
+  if (!job->socket) end_stream(*job->stream, std::exchange(job->temp_place, {}));
 }
 
 void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {

@@ -31,6 +31,11 @@ void JobServer::add_mount_streams(const std::vector<Ancestor>& lineage,
   }
 }
 
+bool JobServer::may_send_more(StreamId stream) const {
+  const auto is_it = [&](const JobPtr& job) { return job->stream == stream; };
+  return std::ranges::any_of(jobs_, is_it) || std::ranges::any_of(barred_jobs_, is_it);
+}
+
 void JobServer::repeat_verdict(const JobPtr& job, Batch batch) {
   if (may_send_more(batch.stream) || engine_.router().has_open_batches(batch.stream))
     return send(*job, JobRefused{"the job's former stream is in use"});
@@ -61,7 +66,6 @@ void JobServer::handle(const JobPtr& job, GuardedFolder folder) {
 // The servers must remember the stream until its job's $TMPDIR has been brought up to date.
 void JobServer::end_stream(StreamId stream, const std::optional<SeenPlace>& temp_place) {
   if (!temp_place) return forget_stream(stream);
-  recoveries_++;
   recover_temp_folder(stream, *temp_place, 0);
 }
 
