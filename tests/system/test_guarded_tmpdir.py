@@ -88,8 +88,8 @@ def test_an_outsider_who_has_seen_a_flag_on_the_share_waits_for_the_file_before_
     client, other = lab.client("client"), lab.client("other")
     client.run("ls -l")
     job, temp = start(client, parent, f"(cd $TMPDIR; echo result >data; {keep}); : >{FLAG}; read")
-    client.link("--cut-down"), client.daemon("pause"), job.tell(), await_rest(job)  # once it hears of the cut, it sends no more
-    client.daemon("resume"), eventually(lambda: lab.on_server_disk(FLAG))
+    client.daemon("pause"), client.link("--cut-down"), job.tell(), await_rest(job)  # once it hears of the cut, it sends no more
+    client.daemon("resume"), await_unconfirmed_flag(lab, client)
     assert os.listdir(other.mount) == [FLAG]
     outsider = visit(lab, f"grep -r . {temp}")
     client.link("--heal")

@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from harness import BIN, PYTHON, ROOT, Job, ahead, eventually, local
 from harness.stale import await_rest
+from test_guarded_tmpdir import await_unconfirmed_flag
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
 ALICE, BOB, EVE, TEAM = 4201, 4202, 4203, 4300
@@ -179,10 +180,14 @@ def test_a_users_tmpdir_is_guarded_and_recovered_with_that_users_rights(lab, cen
                       stdin=subprocess.PIPE)
     temp = job.read_line().strip()
     assert "Permission denied" in bob.plain(f"ls {temp}", status=2).errors and os.path.islink(os.path.dirname(temp))
-    host.link("--cut-down"), host.daemon("pause"), job.tell(), await_rest(job)  # a daemon that has noticed the cut sends no more
-    host.daemon("resume"), eventually(lambda: lab.on_server_disk("flag-that-follows"))
+    host.daemon("pause"), host.link("--cut-down"), job.tell(), await_rest(job)  # a daemon that has noticed the cut sends no more
+    host.daemon("resume"), await_unconfirmed_flag(lab, host)
     job.kill(), host.link("--heal")
-    assert alice.plain(f"cat {temp}/x; stat -c %u:%g {temp}/x; rm -r {temp.removesuffix('/job/tmp')}").output == f"20\n{ALICE}:{ALICE}\n"
+    assert alice.plain(f"cat {temp}/x; stat -c %u:%g {temp}/x").output == f"20\n{ALICE}:{ALICE}\n"
+    place = temp.removesuffix("/job/tmp")
+    eventually(lambda: os.listdir(place) == ["job"])  # visitors are let in before the guard's own files have been removed
+    alice.plain(f"rm -rf {place}")
+    assert not os.path.lexists(place)
 
 
 @pytest.mark.parametrize("script", ["du $1", "sleep 1 >/dev/null 2>&1 &"], ids=["within", "left behind"])
