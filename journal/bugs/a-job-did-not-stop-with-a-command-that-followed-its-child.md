@@ -7,6 +7,11 @@ Found by: a tester of the fix for [an ignored Ctrl-Z](control-z-suspended-a-job-
 
 **Cause.** The job drops a `SIGTSTP` that its command ignores. It follows the command's own stop only if it is a shell's foreground job.
 
-**Fix.** None yet: it is open.
+**Fix.** `ahead run` remembers the stop that it has put off until the next `SIGCONT`, and stops when its command does. A stop in which the command only waits to be lent the terminal does not count.
+`ahead shell` always passes Ctrl-Z on to a script around it, since the key would have stopped that script whatever its command does. And an `ahead run` that leads its session again undoes a stop of the command's group, which no shell could continue.
 
-**Test.** `test_control_z_suspends_the_script_around_it` and `test_its_shell_hears_of_a_stop_in_the_background`.
+**Cost.** If the command is stopped much later for another reason, `ahead run` stops too, and a `SIGCONT` to the command alone does not continue it.
+
+**Wrong guess.** That the first test failed every time. The command was sometimes stopped before `ahead` looked, and a strict mark then failed CI. It now takes its time.
+
+**Test.** `tests/system/test_commands_that_stop_with_their_child.py`.

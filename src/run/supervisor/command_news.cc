@@ -69,13 +69,14 @@ CommandReporter::CommandReporter(const std::vector<InheritedStream>& streams) {
 
 void CommandReporter::report_to(int front) {
   const auto [command, signal] = look_at_command();
-  const bool stays = stop_.is_confirmed(command && !command_group().will_continue_after(signal));
+  using enum CommandNews::Kind;
+  const bool will_continue = command_group().will_continue_after(signal);
+  const bool stays = stop_.is_confirmed(command && !will_continue);
   if (command && has_read_all(front))
-    tell(front,
-         {stays ? CommandNews::Kind::has_stopped : CommandNews::Kind::seems_stopped, command});
+    tell(front, {will_continue ? awaits_terminal : stays ? has_stopped : seems_stopped, command});
   for (Stream& stream : streams_) {
     if (stream.fd >= 0 && stream.closing.is_confirmed(!is_open_in_job(stream)) &&
-        tell(front, {CommandNews::Kind::has_closed, stream.fd}))
+        tell(front, {has_closed, stream.fd}))
       stream.fd = -1;
   }
 }

@@ -12,10 +12,11 @@ namespace ahead::run {
 // From the supervisor to `ahead run`, which tells messages by their size.
 struct alignas(16) CommandNews {
   enum class Kind : int {
-    seems_stopped,
+    awaits_terminal,  // stopped until the scout lends it that
+    seems_stopped,    // unconfirmed
     has_stopped,
     has_closed
-  } kind;       // the first is unconfirmed
+  } kind;
   int subject;  // the command's real pid, or a descriptor of `ahead run`
 };
 

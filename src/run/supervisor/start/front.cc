@@ -60,9 +60,9 @@ int await_child(pid_t child, DaemonSocket& daemon, Signals& signals) {
       const signalfd_siginfo& info = heard->info;
       if (info.ssi_signo == SIGCHLD && info.ssi_code == SI_QUEUE) {
         own_terminal().stop_like(info.ssi_int);
-      } else if (info.ssi_signo == SIGCHLD && !signals.stop_if_asked(child) &&
-                 command_group().stays_stopped(child)) {
-        own_terminal().stop_like(child);
+      } else if (info.ssi_signo == SIGCHLD) {
+        const bool stays = command_group().stays_stopped(child);
+        if (!signals.stop_if_asked(child, !stays) && stays) own_terminal().stop_like(child);
       }
       if (heard->is_for_command && !is_member(child, heard->group)) ::kill(child, heard->number());
     }
@@ -183,10 +183,12 @@ std::optional<int> await_status(const Fd& supervisor, Signals& signals, GroupWit
       }
       if (got == sizeof said.command) {
         const auto [kind, subject] = said.command;
-        if (kind == CommandNews::Kind::seems_stopped) signals.stop_if_asked(subject);
-        if (kind == CommandNews::Kind::has_stopped && !signals.stop_if_asked(subject))
+        if (kind == CommandNews::Kind::has_closed) {
+          let_go_of_stream(subject);
+        } else if (!signals.stop_if_asked(subject, kind == CommandNews::Kind::awaits_terminal) &&
+                   kind == CommandNews::Kind::has_stopped) {
           own_terminal().stop_like(subject);
-        if (kind == CommandNews::Kind::has_closed) let_go_of_stream(subject);
+        }
         continue;
       }
       if (got != sizeof said.news) return std::nullopt;

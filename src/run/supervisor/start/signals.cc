@@ -90,9 +90,13 @@ std::optional<Signals::Heard> Signals::hear_stop(int signal, GroupWitness& witne
       // Under `ssh -t` no shell could continue us. The kernel sees that only if no checkpoint has
       // stayed behind in our group.
       const bool has_left = command_group().repeat(signal, 0);
-      if (signal == SIGTSTP && command_group().runs_on_after_stop())
-        return take_pending(set_of({signal})), std::nullopt;
-      if (has_left && ::getsid(0) == ::getpid()) take_pending(set_of({signal}));
+      if (has_left && ::getsid(0) == ::getpid()) {
+        take_pending(set_of({signal}));
+      } else if (signal == SIGTSTP && command_group().runs_on_after_stop()) {
+        // It may yet stop itself, as a wrapper does once its child has stopped.
+        if (take_pending(set_of({signal}))) asked_stop_ = signal, is_stop_ignored_ = true;
+        return std::nullopt;
+      }
       let_pending_act(signal);
       if (!is_pending(SIGCONT)) command_group().repeat(SIGCONT, 0);
     }
@@ -104,11 +108,12 @@ std::optional<Signals::Heard> Signals::hear_stop(int signal, GroupWitness& witne
     ::raise(signal), let_pending_act(signal);
     return std::nullopt;
   }
-  asked_stop_ = signal;
+  asked_stop_ = signal, is_stop_ignored_ = false;
   return Heard{.info = *info, .is_for_command = true};
 }
 
-bool Signals::stop_if_asked(pid_t command) {
+bool Signals::stop_if_asked(pid_t command, bool awaits_terminal) {
+  if (awaits_terminal && is_stop_ignored_) return false;
   if (!asked_stop_ || !is_still_stopped(command) || is_pending(SIGCONT)) return false;
   ::raise(asked_stop_);
   let_pending_act(std::exchange(asked_stop_, 0));

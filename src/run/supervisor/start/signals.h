@@ -36,8 +36,9 @@ class Signals {
   signalfd_siginfo next() const;
   // Does not wait. If the whole group has been told to stop, this is where we do.
   std::optional<Heard> hear(GroupWitness& witness);
-  // The command has stopped. False unless a signal that we have passed on asked for that.
-  bool stop_if_asked(pid_t command);
+  // The command has stopped. False unless that follows a signal which we have passed on, or have
+  // put off because the command ignores it. A wait for the terminal is no answer to the latter.
+  bool stop_if_asked(pid_t command, bool awaits_terminal);
 
  private:
   std::optional<Heard> hear_stop(int signal, GroupWitness& witness);
@@ -46,6 +47,7 @@ class Signals {
   Fd all_;
   bool has_job_control_ = false;
   int asked_stop_ = 0;
+  bool is_stop_ignored_ = false;  // that one, by the command
 };
 
 // It tells of a child of ours, or of a write of ours that has failed.

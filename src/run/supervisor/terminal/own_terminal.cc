@@ -62,6 +62,8 @@ void stand_for_child(const std::function<void(const siginfo_t&)>& hear) {
   ::_exit(end_like(status));
 }
 
+bool shares_group_with_script() { return ::getpgid(::getppid()) == ::getpgrp(); }
+
 FileId id_of(int fd) {
   struct stat status;
   return stat_without_asking(fd, status) == 0 ? FileId::of(status) : FileId{};
@@ -118,6 +120,7 @@ Result<pid_t> OwnTerminal::fork(Child child) {
     type_unseen(typed.first);
     save_own_terminal(slave_.get(), notices_.get());
   }
+  const bool is_in_script = shares_group_with_script();
   const pid_t front = ::getpid(), front_group = ::getpgrp(), pid = ::fork();
   if (pid < 0) return system_error("fork");
   if (!screen_ && pid != 0) {
@@ -125,7 +128,7 @@ Result<pid_t> OwnTerminal::fork(Child child) {
     command_group().start_scout();
   }
   if (!screen_) return pid;
-  if (pid == 0) return start_session(front, front_group, child), 0;
+  if (pid == 0) return start_session(front, front_group, is_in_script, child), 0;
 
   leader_ = pid;
   to_copier_ = Fd();
@@ -139,7 +142,7 @@ Result<pid_t> OwnTerminal::fork(Child child) {
 
 // The leader stands where `ahead run` would in the user's session. So it gives that group the keys'
 // signals, and a script around `ahead shell -- make` stops or ends with make.
-void OwnTerminal::start_session(pid_t front, pid_t front_group, Child child) {
+void OwnTerminal::start_session(pid_t front, pid_t front_group, bool is_in_script, Child child) {
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_BLOCK, &all, nullptr);
@@ -162,8 +165,10 @@ void OwnTerminal::start_session(pid_t front, pid_t front_group, Child child) {
         info.si_code == SI_KERNEL || command_group().is_scout(info.si_pid);
     if (signal == SIGCONT || (is_from_terminal && is_for_foreground(signal)))
       command_group().repeat(signal, info.si_pid);
-    // An editor that has read Ctrl-Z stops its group by itself.
-    if (signal == SIGTSTP && !command_group().runs_on_after_stop()) ::kill(front, signal);
+    // An editor that has read Ctrl-Z stops its group by itself. The key stops a script even if its
+    // command ignores it.
+    if (signal == SIGTSTP && (is_in_script || !command_group().runs_on_after_stop()))
+      ::kill(front, signal);
     if (is_from_terminal && (signal == SIGINT || signal == SIGQUIT))
       ::kill(front_group > 1 ? -front_group : front, signal);
   });
@@ -213,7 +218,7 @@ bool OwnTerminal::has_reached_command(const signalfd_siginfo& info) const {
 
 void OwnTerminal::stop_like(pid_t command) const {
   // A script that shares our group would never continue us.
-  if (::getpgid(::getppid()) == ::getpgrp()) return;
+  if (shares_group_with_script()) return;
   if (copier_) return copier_->stop_like(command);
   const Result<Fd> terminal = open_file("/dev/tty", O_RDONLY | O_NONBLOCK);
   const bool is_ours = terminal && (::tcgetpgrp(terminal->get()) == ::getpgrp() ||
