@@ -25,4 +25,5 @@ later still.
 **Cost.** None that was measured.
 
 **Test.** `test_a_time_that_a_colleague_has_seen_stays_when_its_job_publishes_another_file`. Its first version passed without the fix, because the
-batch lingered and took in the rename. It now prints between the two.
+batch lingered and took in the rename. It now prints between the two. The case of carry2 is marked as a race: the colleague must look in the 0.3 s between
+the two batches, and the job must rename within a round trip.

@@ -5,6 +5,7 @@ import subprocess
 import pytest
 from controls import job_or_waiting
 from cut_link_rig import PROJECT, behind_a_cut_link, python_program
+from test_leases_and_order import skew_clock
 
 BUILD_AND_EDIT = """import os, sys, time
 def put(path, text):
@@ -43,6 +44,23 @@ def test_a_temporary_source_that_is_edited_after_its_object_is_the_newer(lab, ca
         centre.plain("ls -l")
     office.link("--heal")
     assert job.finish().output == "new\n"
+
+
+@pytest.mark.parametrize("place", ["TMPDIR", "private", "public"])
+def test_a_local_edit_that_is_made_just_after_a_restamp_is_the_newer(lab, place):
+    """P1, P104. The kernel stamps it, by a clock that is up to a tick behind the server's. On a busy machine it is much less, so
+    the server's clock is put ahead."""
+    skew_clock(lab, 1, 0.009)
+    office, centre = lab.client("office"), lab.client("centre")
+    (folder := lab.scratch / "local").mkdir()
+    centre.plain(PROJECT)
+    for number in range(3):
+        office.run("ls -l; cat * >/dev/null")
+        job = behind_a_cut_link(office, f"""S={"$TMPDIR" if place == "TMPDIR" else folder}/{number}
+            echo old >object; sleep 0.05; echo new >$S; [[ $S -nt object ]] && echo newer; rm $S""",
+                                *["--private", folder] * (place == "private"))
+        centre.plain("ls -l"), office.link("--heal")
+        assert job.finish().output == "newer\n"
 
 
 @pytest.mark.parametrize("case", ["a colleague looks", "control"])
@@ -127,7 +145,7 @@ PUBLICATIONS = {
     "an awaited rename": "put('stage/draft'), put('two/file'), pause(), os.rename('stage/draft', 'one/file')"}
 
 
-@pytest.mark.known_bug("carry2", controls=("an unawaited rename", "an exchange"))
+@pytest.mark.known_bug("carry2", controls=("an unawaited rename", "an exchange"), race=True)
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("publication", PUBLICATIONS)
 def test_a_time_that_a_colleague_has_seen_stays_when_its_job_publishes_another_file(lab, publication):

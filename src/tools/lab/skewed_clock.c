@@ -13,7 +13,10 @@ int clock_gettime(clockid_t clock, struct timespec* now) {
   const char *skew = getenv("AHEAD_SKEW"), *link = getenv("AHEAD_SKEW_LINK");
   char target[32] = "";
   if (link && readlink(link, target, sizeof target - 1) > 0) skew = target;
-  if (skew) now->tv_sec += atol(skew);
+  if (!skew) return 0;
+  const long second = 1000000000, whole = atol(skew);
+  const long rest = second + now->tv_nsec + (long)((atof(skew) - (double)whole) * 1e9);
+  *now = (struct timespec){now->tv_sec + whole - 1 + rest / second, rest % second};
   return 0;
 }
 

@@ -1,6 +1,7 @@
 #include "run/supervisor/batches/pipeline.h"
 
 #include "run/state/probes.h"
+#include "run/supervisor/batches/restamps.h"
 #include "run/supervisor/batches/temporaries.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/rollback.h"
@@ -294,6 +295,9 @@ void Pipeline::send(Pending& batch, std::vector<JournalStep> all_steps) {
   batch.guesses = all_steps.size();
   warnings_.note_steps(all_steps, parts_.account.processes);
   batch.has_changes = std::ranges::any_of(all_steps, &JournalStep::change);
+  for (const JournalStep& step : all_steps) {
+    if (step.change) batch.last_proposed = std::max(batch.last_proposed, step.change->mutation.time);
+  }
   batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(all_steps) : nullptr;
   batch.state = all_steps.empty() ? Pending::State::passed : Pending::State::sent;
   if (all_steps.empty()) return;
@@ -383,6 +387,8 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   parts_.account.add(batch->flight);
   batch->held_until = end_of_hold(batch->hold_asked_at, verdict);
   batch->verdict = verdict;
+  if (batch->flight.passed && batch->last_proposed)
+    await_clock_after_restamp(verdict, batch->last_proposed);
   batch->state = batch->flight.passed ? Pending::State::passed : Pending::State::failed;
   has_failed_batch_ |= !batch->flight.passed;
   if (batch->flight.passed) dates_.note_pass(), contention_.note_pass(batch->range);

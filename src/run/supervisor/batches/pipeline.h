@@ -88,6 +88,7 @@ class Pipeline {
     uint64_t id = 0;  // 0 if it has no steps, or is not on its way
     bool may_be_spoiled = true;
     bool has_changes = false;
+    Time last_proposed = 0;  // the latest time of any of those
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;
     Time hold_asked_at = 0, held_until = 0;  // see rechecks.h
