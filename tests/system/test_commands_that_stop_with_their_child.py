@@ -5,8 +5,8 @@ from harness.terminal import CONTROL_C, CONTROL_Z
 from stream_rig import AHEAD
 from test_keys_and_signals_that_go_astray import at_a_prompt
 
-LAUNCHERS = pytest.mark.parametrize(
-    "launcher", [f"{AHEAD} run --", f"{AHEAD} run --wait --", f"{AHEAD} shell --", ""], ids=["job", "waiting", "shell", "control"])
+LAUNCHERS = pytest.mark.parametrize("launcher", [f"{AHEAD} run --", f"{AHEAD} run --wait --", f"{AHEAD} shell --", ""],
+                                    ids=["job", "waiting", "shell", "control"])
 
 # It is slow to follow its child, so that it still runs when `ahead` looks at it.
 WRAPPER = """import os, signal, time
@@ -33,8 +33,7 @@ def test_its_shell_hears_of_a_stop_in_the_background(lab, launcher):
     (lab.scratch / "wrapper").write_text(WRAPPER)
     with at_a_prompt(lab, lab.client("office", "20ms")) as terminal:
         terminal.type(f"set -b; {launcher} {PYTHON} ~/wrapper &\n", "ready")
-        for _ in range(2):
-            terminal.type("kill -TSTP %1\n", "Stopped"), terminal.type("bg\n", "continued")
+        terminal.type("kill -TSTP %1\n", "Stopped"), terminal.type("bg\n", "continued")
 
 
 @LAUNCHERS

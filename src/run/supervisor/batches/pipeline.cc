@@ -296,7 +296,8 @@ void Pipeline::send(Pending& batch, std::vector<JournalStep> all_steps) {
   warnings_.note_steps(all_steps, parts_.account.processes);
   batch.has_changes = std::ranges::any_of(all_steps, &JournalStep::change);
   for (const JournalStep& step : all_steps) {
-    if (step.change) batch.last_proposed = std::max(batch.last_proposed, step.change->mutation.time);
+    if (step.change)
+      batch.last_proposed = std::max(batch.last_proposed, step.change->mutation.time);
   }
   batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(all_steps) : nullptr;
   batch.state = all_steps.empty() ? Pending::State::passed : Pending::State::sent;

@@ -1,6 +1,6 @@
 // The sequencer gives a late change the present time: see server/sequencer/timestamps.h. Whatever
-// was waiting for that verdict may write a local file at once, and the kernel stamps that by a clock
-// which is up to a tick behind. `make` would find the later edit the older.
+// was waiting for that verdict may write a local file at once, and the kernel stamps that by a
+// clock which is up to a tick behind. `make` would find the later edit the older.
 #pragma once
 
 #include "wire/protocol/messages.h"
