@@ -345,6 +345,9 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     write.offset = through && !appends ? through->state.offset : start;
     write.data = {bytes.data(), bytes.size()};
     AHEAD_PASS(-plan(view, job().settings.user, write, planned));
+    // Clearing a set-user-id bit predicts the next access_version, and a colleague's chmod could
+    // give that number to other rights.
+    if (planned.touches[0].changes_access) AHEAD_PASS(make_plan(write, true, planned));
     AHEAD_PASS(admit_change(write, planned));
     if (!would_fork && !actor().may_guess()) return kIsForkCheap;
     AHEAD_PASS(guard_write(write, would_fork.value_or(true)));
@@ -418,6 +421,7 @@ long append_unguarded(Ino file, std::span<const char> bytes, const Change*& last
   TrustingView view;
   Plan planned;
   AHEAD_PASS(-plan(view, job().settings.user, write, planned));
+  if (planned.touches[0].changes_access) return kMustWait;  // that would need a guess
   AHEAD_PASS(admit_change(write, planned));
   AHEAD_PASS(adopt_inodes(planned));
   for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
