@@ -15,6 +15,7 @@
 #include "base/program.h"
 #include "run/state/probes.h"
 #include "run/supervisor/dying_processes.h"
+#include "run/supervisor/start/command_group.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/terminal/own_terminal.h"
 #include "run/supervisor/undo/checkpoint_cap.h"
@@ -262,6 +263,7 @@ Result<Launched> launch(const JobOptions& options, JobClient& client, const Temp
   if (pid < 0) return system_error("fork");
   first.real_pid = pid;
   job().processes.name(first);
+  command_group().set_command(pid);
 
   std::set<int> kept(keep.begin(), keep.end());
   kept.insert({STDERR_FILENO, kNotesFd, kSinksFd, kIndexFd, kRuntimeFd, kExitHoldFd, notes->get(),

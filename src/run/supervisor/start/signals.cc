@@ -83,33 +83,32 @@ std::optional<Signals::Heard> Signals::hear(GroupWitness& witness) {
 
 // It stays pending while we think, so that a SIGCONT which comes meanwhile cancels it.
 std::optional<Signals::Heard> Signals::hear_stop(int signal, GroupWitness& witness) {
-  if (witness.group_of({.ssi_signo = static_cast<uint32_t>(signal), .ssi_pid = kAnySender})) {
-    if (asks_for_terminal(signal) && command_group().take_terminal_back()) {
-      ::kill(0, SIGCONT);
-    } else {
-      // Under `ssh -t` no shell could continue us. The kernel sees that only if no checkpoint has
-      // stayed behind in our group.
-      const bool has_left = command_group().repeat(signal, 0);
-      if (has_left && ::getsid(0) == ::getpid()) {
-        take_pending(set_of({signal}));
-      } else if (signal == SIGTSTP && command_group().runs_on_after_stop()) {
-        // It may yet stop itself, as a wrapper does once its child has stopped.
-        if (take_pending(set_of({signal}))) asked_stop_ = signal, is_stop_ignored_ = true;
-        return std::nullopt;
-      }
-      let_pending_act(signal);
-      if (!is_pending(SIGCONT)) command_group().repeat(SIGCONT, 0);
+  if (!witness.group_of({.ssi_signo = static_cast<uint32_t>(signal), .ssi_pid = kAnySender})) {
+    const std::optional<signalfd_siginfo> info = take_pending(set_of({signal}));
+    if (!info) return std::nullopt;
+    if (needs_passing_on(*info)) {
+      asked_stop_ = signal, is_stop_ignored_ = false;
+      return Heard{.info = *info, .is_for_command = true};
     }
+    ::raise(signal);  // it was the group's, before there was a witness
+  }
+  if (asks_for_terminal(signal) && command_group().take_terminal_back()) {
+    ::kill(0, SIGCONT);
     return std::nullopt;
   }
-  const std::optional<signalfd_siginfo> info = take_pending(set_of({signal}));
-  if (!info) return std::nullopt;
-  if (!needs_passing_on(*info)) {  // it was the group's, before there was a witness
-    ::raise(signal), let_pending_act(signal);
+  // Under `ssh -t` no shell could continue us. The kernel sees that only if no checkpoint has
+  // stayed behind in our group.
+  const bool has_left = command_group().repeat(signal, 0);
+  if (has_left && ::getsid(0) == ::getpid()) {
+    take_pending(set_of({signal}));
+  } else if (signal == SIGTSTP && command_group().runs_on_after_stop()) {
+    // It may yet stop itself, as a wrapper does once its child has stopped.
+    if (take_pending(set_of({signal}))) asked_stop_ = signal, is_stop_ignored_ = true;
     return std::nullopt;
   }
-  asked_stop_ = signal, is_stop_ignored_ = false;
-  return Heard{.info = *info, .is_for_command = true};
+  let_pending_act(signal);
+  if (!is_pending(SIGCONT)) command_group().repeat(SIGCONT, 0);
+  return std::nullopt;
 }
 
 bool Signals::stop_if_asked(pid_t command, bool awaits_terminal) {
