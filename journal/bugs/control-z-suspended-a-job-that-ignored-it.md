@@ -9,7 +9,7 @@ Found by: a tester of the fixes to jobs
 **Fix.** They do not if the command ignores `SIGTSTP` and is not stopped.
 
 A later test failed once in 80 runs under load: a key in the job's first moments still stopped it. `--wait` had no witness of its group yet, and took another path. Both now take the same.
-And the supervisor names the command before that can run.
+And the supervisor names the command before that can run. Half a second's sleep before the witness showed that fault, and one more: `--wait` missed a stop that it heard of before the signal that had asked for it.
 
 **Not fixed.** They still stop for a command that catches the signal and goes on. Waiting to see what its handler does would keep the prompt away on a cut link.
 

@@ -58,13 +58,14 @@ int await_child(pid_t child, DaemonSocket& daemon, Signals& signals) {
     if (::poll(sources, std::size(sources), -1) < 0) continue;
     if (const auto heard = sources[0].revents ? signals.hear(witness) : std::nullopt) {
       const signalfd_siginfo& info = heard->info;
+      if (heard->is_for_command && !is_member(child, heard->group)) ::kill(child, heard->number());
       if (info.ssi_signo == SIGCHLD && info.ssi_code == SI_QUEUE) {
         own_terminal().stop_like(info.ssi_int);
-      } else if (info.ssi_signo == SIGCHLD) {
+      } else {  // we may hear of its stop before the signal that asked for that
         const bool stays = command_group().stays_stopped(child);
-        if (!signals.stop_if_asked(child, !stays) && stays) own_terminal().stop_like(child);
+        if (!signals.stop_if_asked(child, !stays) && stays && info.ssi_signo == SIGCHLD)
+          own_terminal().stop_like(child);
       }
-      if (heard->is_for_command && !is_member(child, heard->group)) ::kill(child, heard->number());
     }
     if (!sources[1].revents) continue;
     const auto message = daemon.receive();
