@@ -22,11 +22,10 @@ LISTER = """import os
 for name in os.listdir(): print(sorted(key for key in os.listxattr(name) if not key.startswith("security.")))"""
 
 
-@pytest.mark.known_bug("ledger1", controls=["idle"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("sibling", ["idle", "looks"])
 def test_a_later_job_lists_the_attributes_that_are_saved(lab, sibling):
-    """P1, P49. A file that may only be written gets the same kind of change as one that a colleague keeps changing, and needs no race."""
+    """P1, P49. A file that may only be written gets the same kind of change as a contended one, and needs no race."""
     near, far = lab.client("near", user="0:0"), lab.client("far", "20ms", user="4201:4300")
     (near.mount / "d").mkdir()
     files = [near.mount / f"d/{number}" for number in range(30)]

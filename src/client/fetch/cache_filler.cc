@@ -6,6 +6,7 @@
 #include "fs/cached_xattrs.h"
 #include "fs/content/draft.h"
 #include "wire/protocol/steps.h"
+#include "wire/protocol/xattrs.h"
 
 namespace ahead::client {
 namespace {
@@ -218,7 +219,8 @@ void CacheFiller::keep_written_xattrs(const Batch& batch) {
         mutation.list_kind() || (mutation.verb == Verb::set_attributes && mutation.flags & kRights);
     if (mutation.verb != Verb::set_xattrs && !sets_rights) continue;
     const auto before = guessed.extract(mutation.ino);
-    if (!before) continue;
+    // The servers merge a change of one attribute, so we do not know what came of it.
+    if (!before || (!sets_rights && is_xattr_change(mutation.data))) continue;
     const auto bytes = sets_rights
                            ? cache_.read_chunk(name_of_xattrs(mutation.ino, before.mapped()))
                            : std::string(mutation.data);

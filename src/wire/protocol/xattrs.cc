@@ -20,9 +20,10 @@ bool are_valid_xattrs(std::string_view bytes) {
 
 // A list never starts with a count of zero.
 std::string encode_xattr_change(const XattrChange& change) { return '\0' + encode(change); }
+bool is_xattr_change(std::string_view bytes) { return bytes.starts_with('\0'); }
 
 Result<std::string> apply_xattr_change(std::string_view old, std::string_view bytes) {
-  const auto change = bytes.starts_with('\0') ? decode<XattrChange>(bytes.substr(1)) : std::nullopt;
+  const auto change = is_xattr_change(bytes) ? decode<XattrChange>(bytes.substr(1)) : std::nullopt;
   if (!change) return Error{EINVAL};
   Xattrs all = decode_xattrs(old);
   const bool existed =

@@ -47,6 +47,7 @@ struct XattrChange {
 };
 
 std::string encode_xattr_change(const XattrChange& change);
+bool is_xattr_change(std::string_view bytes);
 // The valid list that the encoded change makes of `old`, or setxattr's error.
 Result<std::string> apply_xattr_change(std::string_view old, std::string_view change);
 
