@@ -72,6 +72,21 @@ struct SealListener final : rocksdb::EventListener {
   }
 };
 
+// After ENOSPC, RocksDB would have a thread of the SstFileManager resume the store. All stores on a
+// disk share that, and it deadlocks if one fails just after another has been closed. A failed flush
+// ends the store anyway, and a failed compaction is tried again.
+struct NoRecovery final : rocksdb::EventListener {
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsNoSpace() &&
+        error->severity() == rocksdb::Status::kSoftError)
+      *error = rocksdb::Status::OK();  // nothing else would clear it
+  }
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status,
+                            bool* recovers) override {
+    *recovers = false;
+  }
+};
+
 // RocksDB flushes when it likes. Every row of a table was written before that table's file is
 // made, so this is the moment at which the packs must hold what the rows refer to.
 class PacksFirst final : public rocksdb::FileSystemWrapper {
@@ -256,7 +271,7 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint
   options.bytes_per_sync = kMiB;  // a flush must not hold up the log's fsync
   options.max_bgerror_resume_count = 0;
   options.info_log = std::make_shared<ErrorLog>();
-  options.listeners = {std::make_shared<SealListener>()};
+  options.listeners = {std::make_shared<SealListener>(), std::make_shared<NoRecovery>()};
   options.max_manifest_file_size = 16 * kMiB;
 
   const auto cache = rocksdb::NewLRUCache(cache_bytes);
