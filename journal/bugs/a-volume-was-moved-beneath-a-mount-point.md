@@ -8,6 +8,12 @@ back, the moved volume was lost, and the manual does not say where its store is.
 
 **Cause.** Read in the code: `Host::open` accepts an empty `data/volumes`, and `Host::match` lets volumes arrive there.
 
-**Fix.** None yet: it is open.
+**Fix.** A single server copies no volume until it has opened all of its own and none is lost. The move waits, and says why.
+
+**What is left.** `ahead volume create` can still put a new volume beneath the mount point. Refusing that was tried, and taken out: it also barred new
+volumes after group 1 had lost its disk for good, which `test_tables_of_lost_times.py` relies on. And nothing shows that the disk is missing on a server
+that has no volume on it yet.
+
+**Cost.** No volume moves to a single server whose volume is lost for another reason either, until that is restored or given up.
 
 **Test.** `test_no_volume_is_moved_beneath_the_mount_point_of_a_missing_disk` in `test_disks_that_did_not_mount.py`.

@@ -8,7 +8,6 @@ from harness import BIN, Job
 from operator_rig import HASTY, ends_within
 
 
-@pytest.mark.known_bug("rescue6", controls=("control",))
 @pytest.mark.lab(servers=2, groups=2)
 @trigger("unmounted")
 def test_no_volume_is_moved_beneath_the_mount_point_of_a_missing_disk(lab, case):
@@ -27,4 +26,5 @@ def test_no_volume_is_moved_beneath_the_mount_point_of_a_missing_disk(lab, case)
     if case != "control":
         point.rename(lab.scratch / "covered"), disk.rename(point)
     lab.server(2, "start")
+    lab.volume("move", "tools", group=2)  # Now it can end.
     assert fresh_client(lab, settings=HASTY).plain("cat chip/f tools/f").output == "saved\nsaved\n"

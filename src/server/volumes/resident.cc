@@ -18,10 +18,6 @@ constexpr auto kCloseBehind = 250ms;
 
 }  // namespace
 
-std::string name_of(VolumeId volume, uint32_t generation) {
-  return concat("volume-", static_cast<uint32_t>(volume), "-", generation);
-}
-
 Resident::Resident(const Premises& premises, const VolumeEntry& entry, Role role)
     : premises_(premises),
       entry_(entry),
@@ -131,6 +127,10 @@ Status Resident::arrive(std::stop_token stop) {
     const std::vector<std::string> all = sources();
     return all.empty() ? "" : all[turn++ % all.size()];
   };
+  while (const auto doubt = doubt_of_disk()) {
+    say(*doubt);
+    if (!rest(stop, 100ms)) return {};
+  }
   bool has_store = ::access(folder.c_str(), F_OK) == 0;
   for (; !stop.stop_requested(); has_store = !has_store) {
     if (!has_store) {
@@ -163,6 +163,22 @@ Status Resident::arrive(std::stop_token stop) {
     rest(stop, 5s);
   }
   return {};
+}
+
+// A single server has the only copy, which must not lie beneath the mount point of a missing disk.
+std::optional<std::string> Resident::doubt_of_disk() const {
+  if (premises_.node) return std::nullopt;
+  const auto table = premises_.directory.table();
+  const std::vector<VolumeStatus> hosted = premises_.directory.hosted();
+  for (const VolumeEntry& own : table->volumes) {
+    if (own.id == VolumeId::root || own.group != premises_.config.group || !own.is_attached)
+      continue;
+    const auto status = std::ranges::find(hosted, own.id, &VolumeStatus::id);
+    if (status == hosted.end() || !status->is_sequencer) return "it has yet to open /" + own.path;
+    if (status->is_lost)
+      return "its disk may not be mounted, since /" + own.path + " is lost: mend that first";
+  }
+  return std::nullopt;
 }
 
 // The sources delete their copies after the move, so this one counts only once it has been read

@@ -10,8 +10,7 @@
 
 namespace ahead::server::volumes {
 
-// Of its data folder, its peers' route and its keys in etcd.
-std::string name_of(VolumeId volume, uint32_t generation);
+using cluster::name_of;
 
 // What all the volumes of one server have in common.
 struct Premises {
@@ -58,6 +57,7 @@ class Resident {
   void announce(Server* server, Store* store);
 
   Status arrive(std::stop_token stop);
+  std::optional<std::string> doubt_of_disk() const;
   Status copy_store(cluster::Caller& caller, const std::string& source, std::stop_token stop);
   // Returns the source's error: ESTALE if it no longer has the entries that this store lacks.
   Status follow(cluster::Caller& caller, const std::string& source, Store& store,

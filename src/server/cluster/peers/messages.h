@@ -257,6 +257,12 @@ struct GetEntries {
   AHEAD_ADDED_FIELDS(term)
 };
 
+// Of a volume's data folder, its peers' route and its keys in etcd.
+inline std::string name_of(VolumeId volume, uint32_t generation) {
+  return "volume-" + std::to_string(static_cast<uint32_t>(volume)) + "-" +
+         std::to_string(generation);
+}
+
 // From version 8. Only its sequencer answers, with its ghost of a folder above it, or with a blank
 // if it has none. EAGAIN while the volume has no root. For a folder of its own it answers with
 // that, and from version 9 so does the root volume.
