@@ -36,7 +36,6 @@ def bob_reads(lab, path):
     return lab.client("bob", user="1002:1002").plain(f"cat {path}", status=None).output
 
 
-@pytest.mark.known_bug("rescue1", controls=("control",))
 @trigger("closed_after_the_backup")
 def test_a_restore_does_not_open_the_way_to_a_survivor(lab, case):
     """P89, P90. Bob could never read that file, and it is in no backup."""
@@ -48,6 +47,20 @@ def test_a_restore_does_not_open_the_way_to_a_survivor(lab, case):
     lose_group_1(lab, root)
     restore(lab)
     assert bob_reads(lab, "readme teams/chip/prices") == "old\n"
+
+
+@pytest.mark.parametrize("closing", ["chmod 700 archive", "chown 0:7 archive/a; chmod 750 archive/a"])
+def test_each_folder_above_a_young_survivor_stays_closed(lab, closing):
+    """P89, P90. The backup has those folders, and not the volume."""
+    root = lab.client("root", user="0:0")
+    root.plain("umask 022; mkdir -p archive/a")
+    ahead(f"backup {lab.folder} sunday", lab.scratch)
+    lab.volume("create", "tools", group=1), lab.volume("create", "archive/a/chip --mode 755", group=2)
+    root.plain(f"{closing}; umask 022; echo secret >archive/a/chip/prices")
+    lose_group_1(lab, root)
+    restore(lab, status=0)
+    assert lab.client("admin", user="0:0").plain("cat archive/a/chip/prices").output == "secret\n"
+    assert "Permission denied" in lab.client("bob", user="1002:1002").plain("cat archive/a/chip/prices", status=1).errors
 
 
 @trigger("empty")

@@ -19,6 +19,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
+#include "tools/admin/ghosts.h"
 #include "tools/admin/restorer.h"
 #include "tools/admin/resumable_stream.h"
 #include "tools/admin/volumes.h"
@@ -389,13 +390,20 @@ class ShareRestore {
     }
     if (*progress == Ino::none) AHEAD_TRY(check_empty(link));
 
+    const auto patience = arguments_.duration("--patience");
+    AHEAD_TRY(patience);
+    // One volume alone needs no other group, so it is not held up for long by one that is down.
+    const auto ghosts = ghosts_of_folders_in(
+        arguments_, id,
+        has_several_ ? *patience : std::min<Clock::duration>(*patience, std::chrono::seconds(5)));
+    AHEAD_TRY(ghosts);
     ResumableStream stream(link);
     AHEAD_TRY(stream.begin(fingerprint_, *progress));
     if (!*had_begun) AHEAD_TRY(note_begun(id, volume));
     for (const Revoke& order : revoked_) AHEAD_TRY(link.ask(order));
     AHEAD_TRY(revoke_in_rest_of_share());
     Restorer restorer(backup_, stream);
-    const auto attributes = restorer.fill_root(root_of(id), volume, kReservedNames);
+    const auto attributes = restorer.fill_root(root_of(id), volume, kReservedNames, *ghosts);
     AHEAD_TRY(attributes);
     AHEAD_TRY(stream.save());
 

@@ -30,8 +30,9 @@ Status Restorer::make_tree(Ino folder, std::string_view name, const Inode& top) 
 }
 
 Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
-                                     std::span<const std::string> reserved) {
+                                     std::span<const std::string> reserved, Ghosts ghosts) {
   reserved_ = reserved;
+  ghosts_ = std::move(ghosts);
   root_.ino = volume.root;
   made_.emplace(volume.root, root);
   const std::string top = volume.path.empty() ? "" : "/" + volume.path;
@@ -86,30 +87,41 @@ Status Restorer::make_all_below() {
 }
 
 // A volume below may be from a later moment, at which this folder let fewer people through.
-Inode Restorer::as_wall(Inode folder) {
-  const auto path = paths_on_way_.find(folder.ino);
-  if (path == paths_on_way_.end()) return folder;
-  const Inode& later = way_.at(path->second).like;
+Inode Restorer::as_wall(const Inode& saved) {
+  const auto found = paths_on_way_.find(saved.ino);
+  if (found == paths_on_way_.end()) return saved;
+  const std::string& path = found->second;
+  Inode folder = saved;
+  if (const auto step = way_.find(path); step != way_.end()) {
+    const auto lists = lists_above_.find(step->second.like.ino);
+    folder = closed_like(folder, step->second.like,
+                         lists == lists_above_.end() ? nullptr : &lists->second.access);
+  }
+  for (auto [ghost, end] = ghosts_.equal_range(path); ghost != end; ++ghost)
+    folder = closed_like(folder, ghost->second.inode, &ghost->second.lists.access);
+  if (folder.mode == saved.mode && folder.uid == saved.uid) return saved;
+  progress_.warn(
+      (path.empty() ? "/" : path) +
+      " had been closed since its snapshot, so it is closed here too, for the volumes below it.");
+  return folder;
+}
+
+Inode Restorer::closed_like(Inode folder, const Inode& later, const std::string* list) {
   if (!later.is_folder()) return folder;
   constexpr uint32_t kPassers = S_IXGRP | S_IXOTH;
-  const auto list = lists_above_.find(later.ino);
   const bool has_same_list =
-      list != lists_above_.end()
-          ? list->second.access == lists_[folder.ino].access
-          : later.ctime == folder.ctime ||
-                (!later.has_list(ListKind::access) && !folder.has_list(ListKind::access));
+      list ? *list == lists_[folder.ino].access
+           : later.ctime == folder.ctime ||
+                 (!later.has_list(ListKind::access) && !folder.has_list(ListKind::access));
   const bool is_alike = has_same_list && later.uid == folder.uid && later.gid == folder.gid;
   const uint32_t passers = (is_alike ? later.mode : later.mode_without_list()) & kPassers;
   if (passers == kPassers || (is_alike && !(folder.mode & kPassers & ~passers))) return folder;
-  if (list != lists_above_.end() && later.uid == folder.uid && later.gid == folder.gid &&
+  if (list && later.uid == folder.uid && later.gid == folder.gid &&
       !may_grant_more(list_under(folder.mode, lists_[folder.ino].access),
-                      list_under(later.mode, list->second.access)))
+                      list_under(later.mode, *list)))
     return folder;
   folder.mode &= ~(S_IRWXG | S_IRWXO) | (has_same_list && later.gid == folder.gid ? later.mode : 0);
   if (later.uid != folder.uid) folder.uid = 0;
-  progress_.warn(
-      (path->second.empty() ? "/" : path->second) +
-      " had been closed since its snapshot, so it is closed here too, for the volumes below it.");
   return folder;
 }
 
@@ -133,8 +145,9 @@ Status Restorer::make_names(const BackupPiece& piece) {
 
 std::string Restorer::name_for(Ino folder, const std::string& name, const Inode& old) {
   const auto above = paths_on_way_.find(folder);
-  const auto step =
-      above == paths_on_way_.end() ? way_.end() : way_.find(above->second + "/" + name);
+  const bool is_on_way = above != paths_on_way_.end();
+  const std::string path = is_on_way ? above->second + "/" + name : "";
+  const auto step = is_on_way ? way_.find(path) : way_.end();
   if (step != way_.end()) {
     const bool fits = old.is_folder() && (!step->second.is_volume || old.size == 0);
     if (!fits) {
@@ -146,8 +159,9 @@ std::string Restorer::name_for(Ino folder, const std::string& name, const Inode&
       return other;
     }
     step->second.found = old.ino;
-    paths_on_way_[old.ino] = step->first;
   }
+  if (step != way_.end() || (is_on_way && old.is_folder() && ghosts_.contains(path)))
+    paths_on_way_[old.ino] = path;
   return folder == root_.ino && std::ranges::count(reserved_, name) > 0 ? set_aside(name) : name;
 }
 
@@ -166,6 +180,7 @@ Status Restorer::make_missing_way() {
     folder.ino = step.found = Ino{stand_in--};
     lists_[folder.ino] = lists_above_[step.like.ino];
     xattrs_[folder.ino] = xattrs_above_[step.like.ino];
+    if (ghosts_.contains(path)) paths_on_way_[folder.ino] = path;
     const size_t slash = path.rfind('/');
     AHEAD_TRY(
         make_name(made_.at(way_.at(path.substr(0, slash)).found), path.substr(slash + 1), folder));

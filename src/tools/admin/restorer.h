@@ -21,6 +21,9 @@ class MutationSink {
   ~MutationSink() = default;
 };
 
+// Volumes' copies of the folders above them, by path in the share, with a slash in front.
+using Ghosts = std::multimap<std::string, Ancestor>;
+
 class Restorer {
  public:
   // The backup has been verified.
@@ -30,9 +33,10 @@ class Restorer {
   Status make_tree(Ino folder, std::string_view name, const Inode& top);
   // Makes in `root` all that the backup's `volume` holds, and clears the way for the volumes below
   // it. A name in the root that is one of `reserved` is made as set_aside() says. It returns the
-  // mutation that gives the root its own attributes, for the caller to make.
+  // mutation that gives the root its own attributes, for the caller to make. No folder lets
+  // more people through than its `ghosts` do.
   Result<Mutation> fill_root(Ino root, const BackupVolume& volume,
-                             std::span<const std::string> reserved);
+                             std::span<const std::string> reserved, Ghosts ghosts);
   // No user can have chosen such a name, since it depends on the backup that would hold it.
   std::string set_aside(const std::string& name) const;
   uint64_t names() const { return names_; }
@@ -40,7 +44,9 @@ class Restorer {
  private:
   Status read_xattrs();
   Status make_all_below();
-  Inode as_wall(Inode folder);
+  Inode as_wall(const Inode& saved);
+  // `list` is the access list of `later`, or null if that is unknown.
+  Inode closed_like(Inode folder, const Inode& later, const std::string* list);
   Status make_names(const BackupPiece& piece);
   std::string name_for(Ino folder, const std::string& name, const Inode& old);
   Status make_missing_way();
@@ -67,7 +73,8 @@ class Restorer {
     Ino found{};
   };
   std::map<std::string, Step> way_;  // by path in the share, with a slash in front
-  std::unordered_map<Ino, std::string> paths_on_way_;
+  Ghosts ghosts_;
+  std::unordered_map<Ino, std::string> paths_on_way_;  // of the folders in either
   // As they were when the backup ran. One of format version 11 or earlier has neither.
   std::unordered_map<Ino, AccessLists> lists_above_;
   std::unordered_map<Ino, std::string> xattrs_above_;

@@ -1,0 +1,14 @@
+// A volume that has outlived the one above it has the last copies of that one's folders.
+#pragma once
+
+#include "tools/admin/cluster_folder.h"
+#include "tools/admin/restorer.h"
+
+namespace ahead::tools {
+
+// What the volumes below have of that volume's folders. They keep it until those are pinned anew.
+// A group that does not answer within `patience` is left out, with a warning.
+Result<Ghosts> ghosts_of_folders_in(const Arguments& arguments, VolumeId volume,
+                                    Clock::duration patience);
+
+}  // namespace ahead::tools
