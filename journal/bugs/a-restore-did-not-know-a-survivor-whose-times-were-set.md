@@ -8,6 +8,9 @@ Each restore said to move the survivor's files away, and its marker stopped ever
 
 **Cause.** Read in the code: `ShareRestore::has_survived` knows a volume by its root's time of access, which programs set.
 
-**Fix.** None yet: it is open.
+**Fix.** A survivor has the id of the backup's share until the restore gives it its name. The restore looks for that first, and records it in its
+marker, for a later run. The time of access is still used for a survivor that something else has named, or if the backup is of an earlier share.
+
+**Cost.** A few more requests for each volume that the table has.
 
 **Test.** `test_a_restore_ends_though_a_tree_was_copied_to_a_survivors_root` in `test_restores_beside_survivors.py`.

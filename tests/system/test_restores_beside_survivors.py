@@ -86,7 +86,6 @@ def test_a_volume_that_was_renamed_since_the_backup_is_there_once(lab, case):
     ahead(f"backup {lab.folder} monday", lab.scratch)
 
 
-@pytest.mark.known_bug("rescue4", controls=("control",))
 @trigger("times_kept")
 def test_a_restore_ends_though_a_tree_was_copied_to_a_survivors_root(lab, case):
     """P85. `cp -a` gives that root another time of access."""

@@ -5,6 +5,7 @@
 //   /.ahead-restore-HASH/begun-ROOT   that volume, by its number in the backup, has had its folder
 //                        begun-ROOT-as-ID  the same, if it has another number here
 //                        begun-lost-ID  but this one, by its number here, has been lost since
+//                        begun-kept-ID  that one has outlived the backup's share
 //                        begun-share    is there from the start
 //                        begun-root     in its place, if 0.3.0 began: that never wrote -as-ID
 //
@@ -32,6 +33,9 @@ const std::string kReservedNames[] = {kProgressFolder, std::string(kSnapshotsFol
 Time now() { return wall_time().count(); }
 
 std::string record_of_loss(VolumeId id) { return concat("begun-lost-", static_cast<uint32_t>(id)); }
+std::string record_of_survival(VolumeId id) {
+  return concat("begun-kept-", static_cast<uint32_t>(id));
+}
 
 // Makes or removes that record in the marker, unless it is so already.
 Status set_record(client::DirectLink& root, Ino marker, const std::string& name, bool is_present) {
@@ -262,6 +266,7 @@ class ShareRestore {
     const auto before = table();
     AHEAD_TRY(before);
     if (const auto found = volume_at(*before, volume.path)) {
+      AHEAD_TRY(note_if_survivor(found->id, volume));
       AHEAD_TRY(mend_volume(arguments_, *found));
       return found->id;
     }
@@ -347,11 +352,47 @@ class ShareRestore {
     return (*link)->welcome().root.mtime == saved->mtime;
   }
 
-  // No read moves a root's time of access, so that tells when it was made.
+  // It has the id of the backup's share only until it is mended.
+  Status note_if_survivor(VolumeId id, const BackupVolume& volume) const {
+    if (!has_several_ || id == VolumeId::root || id != volume_of(volume.root)) return {};
+    const auto head = backup_.newest().first_piece();
+    AHEAD_TRY(head);
+    const auto root = reach_as_administrator(arguments_);
+    AHEAD_TRY(root);
+    const auto marker = find_marker(**root);
+    AHEAD_TRY(marker);
+    if (*marker == Ino::none || (*root)->welcome().cluster == head->cluster) return {};
+    offer_table(arguments_, **root, id);  // as in mend_volume()
+    const auto link = reach_as_administrator(arguments_, id);
+    AHEAD_TRY(link);
+    const auto& own = (*link)->welcome();
+    if (own.cluster != head->cluster || !own.root.is_folder() || awaits_restore(own.root))
+      return {};
+    const auto is_half_restored = has_unfinished_restore(**link, own.root.ino);
+    AHEAD_TRY(is_half_restored);
+    return set_record(**root, *marker, record_of_survival(id), !*is_half_restored);
+  }
+
+  Result<bool> is_noted_survivor(VolumeId id) const {
+    const auto root = reach_as_administrator(arguments_);
+    AHEAD_TRY(root);
+    const auto marker = find_marker(**root);
+    AHEAD_TRY(marker);
+    if (*marker == Ino::none) return false;
+    const auto survival = look_up(**root, *marker, record_of_survival(id));
+    AHEAD_TRY(survival);
+    const auto loss = look_up(**root, *marker, record_of_loss(id));
+    AHEAD_TRY(loss);
+    return survival->ino != Ino::none && loss->ino == Ino::none;
+  }
+
+  // One that something else has mended has no record. But no read moves a root's time of access, so
+  // that tells when it was made, unless a program has set it.
   Result<bool> has_survived(VolumeId id, const BackupVolume& volume) const {
     const auto had_begun = has_begun(id, volume);
     AHEAD_TRY(had_begun);
     if (*had_begun || id != volume_of(volume.root)) return false;
+    if (auto is_noted = is_noted_survivor(id); !is_noted || *is_noted) return is_noted;
     const auto saved = root_in_backup(volume);
     AHEAD_TRY(saved);
     const auto link = reach_as_administrator(arguments_, id);
