@@ -25,3 +25,15 @@ def test_a_user_exports_a_new_file_to_a_folder_whose_default_list_denies_its_own
     alice.plain(f"mkdir -p tree/releases; setfacl -d -m u::{'rwx' if case == 'control' else 'rx'},g::rx,o::rx tree/releases")
     alice.plain(f"echo one >tree/releases/1; {mirror}; echo two >tree/releases/2; {mirror}")
     assert local("cat copy/releases/*", lab.scratch).output == "one\ntwo\n"
+
+
+@pytest.mark.known_bug("keeper2", controls=("control",))
+@trigger("import", "export")
+def test_overwriting_a_file_keeps_the_attributes_that_only_its_copy_has(lab, host, case):
+    """P54. Only --mirror deletes those. In the control the file's time changes, and its bytes stay."""
+    alice, inside, outside = Login(host, ALICE), host.mount / "tree", lab.scratch / "tree"
+    verb, source, copy = ("export", inside, outside) if case == "export" else ("import", outside, inside)
+    alice.plain(f"mkdir {source}; echo one >{source}/file; ahead {verb} {source} {copy}")
+    alice.plain(f"setfattr -n user.note -v mine {copy}/file")
+    alice.plain(f"echo {'one' if case == 'control' else 'two'} >{source}/file; ahead {verb} {source} {copy} --overwrite")
+    assert os.listxattr(copy / "file") == ["user.note"]
