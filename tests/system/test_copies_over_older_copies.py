@@ -37,3 +37,18 @@ def test_overwriting_a_file_keeps_the_attributes_that_only_its_copy_has(lab, hos
     alice.plain(f"setfattr -n user.note -v mine {copy}/file")
     alice.plain(f"echo {'one' if case == 'control' else 'two'} >{source}/file; ahead {verb} {source} {copy} --overwrite")
     assert os.listxattr(copy / "file") == ["user.note"]
+
+
+@pytest.mark.known_bug("keeper3", controls=("control",))
+@trigger("import", "export")
+def test_a_mirror_that_puts_off_deleting_does_not_open_what_it_would_delete(lab, host, case):
+    """P54. Bob could never read the salaries. One file elsewhere, which Alice cannot read, stops all deleting."""
+    alice, bob, inside, outside = Login(host, ALICE), Login(host, BOB), host.mount / "tree", lab.scratch / "tree"
+    verb, source, copy = ("export", inside, outside) if case == "export" else ("import", outside, inside)
+    mirror = f"ahead {verb} {source} {copy} --mirror"
+    alice.plain(f"umask 022; mkdir -m 777 {source}; cd {source}; mkdir -m 700 plans; touch plans/{{1..5}}")
+    alice.plain(f"umask 022; echo secret >{source}/plans/salaries; {mirror}")
+    alice.plain(f"cd {source}; rm plans/salaries; chmod 755 plans")
+    bob.plain(f"umask {'022' if case == 'control' else '077'}; echo mine >{source}/notes")
+    print(alice.plain(mirror, status=0 if case == "control" else 1).errors)
+    assert bob.plain(f"cat {copy}/plans/salaries", status=None).output == ""
