@@ -10,6 +10,13 @@ file, which they never could in the source. Import and export both did so.
 **Cause.** Read in the code: `Pass::delete_surplus` in `src/tools/transfer/transfer.cc` returns at once after any problem, and `finish_folders` still
 gives every folder its source's rights, whatever is left below it.
 
-**Fix.** None yet: it is open.
+**Fix.** After any problem, `Pass::check_opening` refuses to give a folder rights that let more people in, or to finish an unfinished one, if something that was
+to be deleted lies below it.
+
+**Cost.** Such a folder keeps its old rights until a run has no problem.
+
+**What is left.** `CopyRights::close_before_filling` runs before anything is deleted. If a folder must be closed to somebody, it gets its source's owner,
+group and list at once, and those may let in somebody else. To close it to all until the end of the run would lock out its users each time, so that was not built.
 
 **Test.** `test_a_mirror_that_puts_off_deleting_does_not_open_what_it_would_delete` in `test_copies_over_older_copies.py`.
+`test_nor_does_one_that_must_first_close_that_folder_to_somebody_else` shows what is left.

@@ -12,6 +12,8 @@ list ended with 0, and left that folder with mode 1500.
 ask for the mode of an unfinished entry, and the default list takes rights from its owner. So `is_unfinished` does not know it, and
 `open_for_writing`, which opens it anew, is refused.
 
-**Fix.** None yet: it is open.
+**Fix.** `restore_unfinished_mode` gives a new entry's owner back what the list took, in both places.
+
+**Cost.** One `fstat` for each entry that an export makes.
 
 **Test.** `test_a_user_exports_a_new_file_to_a_folder_whose_default_list_denies_its_owner` in `test_copies_over_older_copies.py`.

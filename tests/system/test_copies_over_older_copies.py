@@ -5,7 +5,7 @@ import pytest
 from controls import trigger
 from harness import local
 from rights_rig import root  # noqa: F401
-from test_shared_host import ALICE, BOB, Login
+from test_shared_host import ALICE, BOB, EVE, Login
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="has several owners")
 
@@ -17,7 +17,6 @@ def host(lab, root):  # noqa: F811
     return lab.shared_host("farm")
 
 
-@pytest.mark.known_bug("keeper1", controls=("control",))
 @trigger("read-only from birth")
 def test_a_user_exports_a_new_file_to_a_folder_whose_default_list_denies_its_owner(lab, host, case):
     """P54, P122. The first run gives the copy of the folder that list."""
@@ -27,7 +26,15 @@ def test_a_user_exports_a_new_file_to_a_folder_whose_default_list_denies_its_own
     assert local("cat copy/releases/*", lab.scratch).output == "one\ntwo\n"
 
 
-@pytest.mark.known_bug("keeper2", controls=("control",))
+@pytest.mark.parametrize("verb", ["import", "export"])
+def test_a_new_destination_below_such_a_list_is_filled_and_gets_the_mode_of_its_source(lab, host, verb):
+    alice, inside, outside = Login(host, ALICE), host.mount / "tree", lab.scratch / "tree"
+    source, above = (inside, outside) if verb == "export" else (outside, inside)
+    alice.plain(f"umask 022; mkdir -p {above} {source}/folder; cd {source}; echo one >folder/file; mkfifo fifo")
+    alice.plain(f"setfacl -d -m u::rx,g::rx,o::rx {above}; ahead {verb} {source} {above}/copy")
+    assert alice.plain(f"cd {above}/copy; stat -c %a . folder fifo; cat folder/file").output == "755\n755\n644\none\n"
+
+
 @trigger("import", "export")
 def test_overwriting_a_file_keeps_the_attributes_that_only_its_copy_has(lab, host, case):
     """P54. Only --mirror deletes those. In the control the file's time changes, and its bytes stay."""
@@ -39,7 +46,20 @@ def test_overwriting_a_file_keeps_the_attributes_that_only_its_copy_has(lab, hos
     assert os.listxattr(copy / "file") == ["user.note"]
 
 
-@pytest.mark.known_bug("keeper3", controls=("control",))
+@pytest.mark.parametrize("verb", ["import", "export"])
+@pytest.mark.parametrize("option", ["--overwrite", "--mirror"])
+def test_a_replaced_file_gets_the_attributes_of_its_source_over_its_own(lab, host, verb, option):
+    alice, inside, outside = Login(host, ALICE), host.mount / "tree", lab.scratch / "tree"
+    source, copy = (inside, outside) if verb == "export" else (outside, inside)
+    alice.plain(f"mkdir {source}; echo one >{source}/file; ahead {verb} {source} {copy}")
+    alice.plain(f"cd {copy}; setfattr -n user.own -v old file; setfattr -n user.both -v old file; chmod 444 file")
+    alice.plain(f"cd {source}; echo two >file; setfattr -n user.both -v new file; setfattr -n user.added -v new file")
+    alice.plain(f"ahead {verb} {source} {copy} {option}")
+    own = {} if option == "--mirror" else {"user.own": b"old"}
+    has = {name: os.getxattr(copy / "file", name) for name in os.listxattr(copy / "file")}
+    assert has == {"user.both": b"new", "user.added": b"new", **own}
+
+
 @trigger("import", "export")
 def test_a_mirror_that_puts_off_deleting_does_not_open_what_it_would_delete(lab, host, case):
     """P54. Bob could never read the salaries. One file elsewhere, which Alice cannot read, stops all deleting."""
@@ -51,4 +71,20 @@ def test_a_mirror_that_puts_off_deleting_does_not_open_what_it_would_delete(lab,
     alice.plain(f"cd {source}; rm plans/salaries; chmod 755 plans")
     bob.plain(f"umask {'022' if case == 'control' else '077'}; echo mine >{source}/notes")
     print(alice.plain(mirror, status=0 if case == "control" else 1).errors)
+    assert bob.plain(f"cat {copy}/plans/salaries", status=None).output == ""
+    alice.plain(f"rm -f {source}/notes; {mirror}")
+    assert bob.plain(f"ls {copy}/plans").output.split() == list("12345")
+
+
+@pytest.mark.known_bug("keeper3", controls=("control",))
+@trigger("another reader")
+def test_nor_does_one_that_must_first_close_that_folder_to_somebody_else(lab, host, case):
+    """P54. The folder's list loses Eve as it gains Bob. In the control she stays."""
+    alice, bob, source, copy = Login(host, ALICE), Login(host, BOB), lab.scratch / "tree", host.mount / "tree"
+    mirror = f"ahead import {source} {copy} --mirror"
+    alice.plain(f"umask 022; mkdir -m 777 {source}; cd {source}; mkdir -m 700 plans; touch plans/{{1..5}}")
+    alice.plain(f"umask 022; cd {source}; setfacl -m u:{EVE}:rx plans; echo secret >plans/salaries; {mirror}")
+    alice.plain(f"cd {source}; rm plans/salaries; setfacl -m u:{BOB}:rx {'' if case == 'control' else f'-x u:{EVE}'} plans")
+    bob.plain(f"umask 077; echo mine >{source}/notes")
+    alice.plain(mirror, status=1)
     assert bob.plain(f"cat {copy}/plans/salaries", status=None).output == ""

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -31,7 +32,9 @@ Status make_destination(const std::string& path) {
   std::error_code error;
   stdfs::create_directories(stdfs::path(path).parent_path(), error);
   if (error) return system_error(path, error);
-  if (::mkdir(path.c_str(), kUnfinishedFolder) != 0 && errno != EEXIST) return system_error(path);
+  if (::mkdir(path.c_str(), kUnfinishedFolder) == 0)
+    return restore_unfinished_mode(open_file(path, O_PATH | O_DIRECTORY | O_NOFOLLOW), path);
+  if (errno != EEXIST) return system_error(path);
   return stdfs::is_directory(path, error) ? Status() : Error{ENOTDIR, path + " is not a folder"};
 }
 

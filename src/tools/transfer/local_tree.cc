@@ -190,6 +190,20 @@ Status write_list(const TreeEntry& entry, const std::string& route, ListKind kin
   return checked(setxattr(route.c_str(), name.c_str(), list.data(), list.size(), 0), entry.path);
 }
 
+Status restore_unfinished_mode(const Result<Fd>& made, const std::string& path) {
+  AHEAD_TRY(made);
+  struct stat status;
+  AHEAD_TRY(checked(fstat(made->get(), &status), path));
+  const bool is_folder = S_ISDIR(status.st_mode);
+  const mode_t has = status.st_mode & 07777,
+               needs = is_folder ? kUnfinishedFolder : kUnfinishedFile;
+  // The folder's owner may have put something else in its place.
+  const bool is_ours =
+      status.st_uid == geteuid() && (has & 01077) == S_ISVTX && (is_folder || status.st_nlink == 1);
+  if (!is_ours || (has & needs) == needs) return {};
+  return checked(chmod(route_to(*made).c_str(), has | needs), path);
+}
+
 Status LocalTree::open_parent(const std::string& path) {
   const std::filesystem::path parent = std::filesystem::path(path).parent_path();
   if (parent_ && parent == parent_path_) return {};
@@ -308,15 +322,18 @@ Result<TreeEntry> LocalTree::create(const TreeEntry& folder, std::string_view na
   const std::string path = folder.path_of(name), last(name);
   const Result<Fd> parent = open(folder, O_PATH);
   AHEAD_TRY(parent);
-  if (S_ISREG(mode))
-    return entry_of(open_in(*parent, name, O_WRONLY | O_CREAT | O_EXCL, path, mode & 07777), path,
-                    false);
+  if (S_ISREG(mode)) {
+    const Result<Fd> file = open_in(*parent, name, O_WRONLY | O_CREAT | O_EXCL, path, mode & 07777);
+    AHEAD_TRY(restore_unfinished_mode(file, path));
+    return entry_of(file, path, false);
+  }
   const int at = parent->get();
   AHEAD_TRY(checked(S_ISDIR(mode)   ? mkdirat(at, last.c_str(), mode)
                     : S_ISLNK(mode) ? symlinkat(std::string(target).c_str(), at, last.c_str())
                                     : mknodat(at, last.c_str(), mode, 0),
                     path));
   const Result<Fd> opened = open_in(*parent, name, O_PATH, path);
+  AHEAD_TRY(restore_unfinished_mode(opened, path));
   Result<TreeEntry> made = entry_of(opened, path, false);
   AHEAD_TRY(made);
   // The folder's owner may have put something else there, which root would then give away. Some

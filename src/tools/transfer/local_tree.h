@@ -59,4 +59,8 @@ class LocalTree : public Tree {
   std::map<dev_t, Fd> file_systems_;
 };
 
+// For what has just been made with the mode of an unfinished entry. A default list, or the umask,
+// may have taken some of that from its owner.
+Status restore_unfinished_mode(const Result<Fd>& made, const std::string& path);
+
 }  // namespace ahead::tools

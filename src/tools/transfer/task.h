@@ -23,6 +23,7 @@ struct Pair {
   TreeEntry source;
   TreeEntry copy;
   bool is_new = false;  // the copy was not there before
+  Xattrs kept;          // those of the file that the copy has replaced
 };
 
 // Gives `visit` each pair of folders, with the listings of its source and of its copy.

@@ -11,6 +11,7 @@
 #include "fs/content/chunk.h"
 #include "fs/snapshot.h"
 #include "tools/transfer/copy_rights.h"
+#include "tools/transfer/merged_xattrs.h"
 #include "tools/transfer/source_walls.h"
 #include "tools/transfer/staging.h"
 #include "tools/transfer/task.h"
@@ -26,27 +27,6 @@ bool is_kept_for_snapshots(const TreeEntry& source, const TreeEntry& folder) {
   std::error_code ignored;
   return source.name() == kSnapshotsFolder &&
          std::filesystem::is_directory(folder.path_of(source.name()), ignored);
-}
-
-Xattrs those_in(const Xattrs& wanted, Xattrs old) {
-  std::erase_if(old, [&](const Xattr& one) {
-    return std::ranges::count(wanted, one.name, &Xattr::name) == 0;
-  });
-  return old;
-}
-
-// What only `old` has is kept. Also says whether one of its values has been replaced.
-std::pair<Xattrs, bool> lay_over(const Xattrs& wanted, Xattrs old) {
-  bool replaces = false;
-  for (const Xattr& one : wanted) {
-    const auto found = std::ranges::find(old, one.name, &Xattr::name);
-    if (found == old.end()) {
-      old.push_back(one);
-    } else {
-      replaces |= std::exchange(found->value, one.value) != one.value;
-    }
-  }
-  return {std::move(old), replaces};
 }
 
 // A name that is being given its copy.
@@ -101,17 +81,34 @@ class Pass {
 
   // Last, and deepest first: filling a folder changes its time, and its mode may forbid it.
   Status finish_folders() {
-    std::set<std::string> paths;
+    std::set<std::string> paths, undeleted;
+    if (progress_.problems() > 0) {
+      undeleted.insert(extras_.begin(), extras_.end());
+      for (const Making& one : other_kinds_) undeleted.insert(one.old->path);
+    }
     for (const Pair& folder : unfinished_folders_) {
       if (is_unfinished(folder.copy.inode)) paths.insert(folder.source.path);
     }
     AHEAD_TRY(look_at_walls(paths));
     for (auto folder = unfinished_folders_.rbegin(); folder != unfinished_folders_.rend();
          ++folder) {
-      const Status stands = walls_.check(folder->source.path);
+      Status stands = walls_.check(folder->source.path);
+      if (stands) stands = check_opening(*folder, undeleted);
       AHEAD_TRY(progress_.absorb(stands ? match_attributes(*folder) : stands));
     }
     return {};
+  }
+
+  // What the source has lost may have gone from it before its folder was opened.
+  Status check_opening(const Pair& folder, const std::set<std::string>& undeleted) const {
+    const TreeEntry& copy = folder.copy;
+    const std::string below = copy.path_of("");
+    const auto first = undeleted.lower_bound(below);
+    if (first == undeleted.end() || !first->starts_with(below)) return {};
+    if (!is_unfinished(copy.inode) &&
+        !lets_more_people_in(copy, rights_.attainable(folder.source, copy)))
+      return {};
+    return Error{EEXIST, copy.path + ": it is not opened until what its source lacks is deleted"};
   }
 
   Status visit_folders(const std::vector<Pair>& group) {
@@ -171,6 +168,9 @@ class Pass {
 
   Status finish(Making& file) {
     if (file.old) {
+      if (!options_.mirror && !file.is_link && file.source.inode.is_file())
+        AHEAD_TRY(assign(file.kept, xattrs_of(to_, *file.old)));
+      if (!file.kept.empty()) AHEAD_TRY(rights_.set_xattrs(file.copy, file.kept));
       AHEAD_TRY(to_.rename(file.folder, file.copy, *file.old));
       if (file.is_link || file.source.inode.is_folder()) return {};
       file.copy.path = file.old->path;
@@ -495,7 +495,8 @@ class Pass {
 
   Status match_attributes(Pair& pair, const TreeEntry& attained, bool written) {
     const Inode &has = pair.copy.inode, &wanted = attained.inode;
-    const Result<Xattrs> xattrs = xattrs_of(from_, pair.source), old = xattrs_of(to_, pair.copy);
+    const Result<Xattrs> xattrs = xattrs_of(from_, pair.source),
+                         old = pair.kept.empty() ? xattrs_of(to_, pair.copy) : pair.kept;
     AHEAD_TRY(xattrs);
     AHEAD_TRY(old);
     const auto [merged, replaces_a_value] =
