@@ -1,6 +1,6 @@
 # A change to an inherited file is made twice
 
-Bug: audit3 (open)
+Bug: audit3, twice1 (open)
 Found by: a tester of the core
 
 **How it showed.** A job wrote to a file that it had inherited, or truncated it. That was saved, and the daemon was killed before it had heard so. A colleague saw the change and wrote to the file.
@@ -8,13 +8,25 @@ Under the next daemon the job made its change again, which destroyed that write,
 
 **Cause.** `InheritedCall::run()` repeats every call but an append, and `ShareOutput::restore()` writes held output again. Neither knows whether the first try was saved.
 
-**Fix.** None yet.
+**Fix.** Nothing is repeated blindly. After a failure that may have been saved, the job looks at the file on the new mount:
 
-**Test.** `test_a_change_to_an_inherited_file_is_saved_once`.
+| The file | The call |
+|---|---|
+| Has the change time that the cache had before the try | Is made again, as it was never saved |
+| Has the write's bytes, or the truncation's size | Succeeds, with no second try |
+| Ends where the write, or its saved first part, does, and is not empty. Or a sharer of the log has left a hole there | Is made again, and replaces nothing |
+| Anything else | Gives `EIO`. A write at the offset ends the job |
+
+A write at the offset claims its place before it waits, so that no sharer takes it. A short count from a mount that has died is in doubt too, since it hides the next part's error.
+
+**Cost.** A change that was never saved fails if a colleague has changed other bytes of the file meanwhile (twice1). So does an `fchmod` or its like that was saved.
+From reading: a write is still made twice if a colleague has cut the file back to exactly where that write began, other than to nothing, or has zeroed its place in a log. That replaces none of their bytes.
+
+**Test.** `test_a_change_to_an_inherited_file_is_saved_once`, and the rest of its file. A copy of `test_jobs_that_share_a_log_lose_no_line` with ten restarts, and a line each millisecond, passed 80 times of 80.
 
 **Wrong guesses.** None.
 
-**An attempt.** Before a change, the job noted the file's change time and a digest of the bytes that it would replace. It tried again only if those were as before, or already as the change leaves them.
+**An earlier attempt.** Before a change, the job noted the file's change time and a digest of the bytes that it would replace. It tried again only if those were as before, or already as the change leaves them.
 Otherwise the call gave `EIO`, or the job ended. Each case of the test then passed, in one run. It was left out, since there was no time to repeat the tests of restarts under load. What it showed:
 
 - `EIO` is not enough for a write at the offset. With `2<>data`, Python's traceback went over the colleague's bytes. The job must end there.

@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 from harness import BIN, eventually
+from harness.stale import await_rest
 from restart_rig import pausing_python
 from test_ended_jobs import has_no_batches
 
@@ -13,38 +14,107 @@ MAPPED_TO_READ = OPENED + "; pages = mmap.mmap(file, 0, prot=mmap.PROT_READ); pa
 WRITE = "os.pwrite(file, b'asked', 0)"
 
 
-def assert_answer_stays(lab, prelude, change, answer, redirection=""):
-    """A colleague sees the job's change, and answers it while the job's daemon is down."""
+def start_before(lab, prelude, change, redirection, content=b"quiet"):
     office, data = lab.client("office"), lab.client("centre").mount / "data"
-    data.write_bytes(b"quiet")
+    data.write_bytes(content)
     program = pausing_python(lab, f"{prelude}\npause()\n{change}")
     job = office.start_plain(f"exec {BIN}/ahead run -- sh -c '{program}' {redirection}", stdin=subprocess.PIPE)
     assert job.read_line() == "ready\n", job.errors
     eventually(lambda: has_no_batches(office))
+    return office, data, job
+
+
+def lose_verdict(office, data, job, answer=lambda: None):
+    """A colleague sees the job's change, and answers it while the job's daemon is down."""
+    def look():
+        return data.read_bytes(), data.stat().st_mode
+
+    before = look()
     office.link("--rtt", "2s"), job.tell()
-    eventually(lambda: data.read_bytes() != b"quiet")
-    office.link("--cut-down"), office.daemon("kill")
-    file = os.open(data, os.O_WRONLY)
-    os.write(file, answer), os.close(file)
+    eventually(lambda: look() != before)
+    office.link("--cut-down"), office.daemon("kill"), answer()
     office.link("--heal", "--rtt", "0ms"), office.daemon("start")
-    job.finish(None)
+    return job.finish(None)
+
+
+def overwrite(data, content, offset=0):
+    file = os.open(data, os.O_WRONLY)
+    os.pwrite(file, content, offset), os.close(file)
+
+
+def assert_answer_stays(lab, prelude, change, answer, redirection=""):
+    office, data, job = start_before(lab, prelude, change, redirection)
+    lose_verdict(office, data, job, lambda: overwrite(data, answer))
     assert data.read_bytes() == answer
 
 
-@pytest.mark.known_bug("audit2", controls=["control"])
+@pytest.mark.known_bug("audit2", controls=["pwrite", "write", "ftruncate", "control"], race=True)
 @pytest.mark.parametrize("prelude, change, answer", [
     pytest.param(MAPPED_TO_READ, WRITE, b"reply", id="pwrite"),
+    pytest.param(MAPPED_TO_READ, "os.write(file, b'asked')", b"quiet", id="write"),
+    pytest.param(MAPPED, "os.ftruncate(file, 1)", b"reply", id="ftruncate"),
     pytest.param(MAPPED, "pages[:] = b'asked'; pages.flush()", b"quiet", id="store"),
     pytest.param(OPENED, WRITE, b"reply", id="control")])
 def test_a_change_to_a_mapped_file_is_saved_once(lab, prelude, change, answer):
     assert_answer_stays(lab, prelude, change, answer)
 
 
-@pytest.mark.known_bug("audit3", controls=["control"])
 @pytest.mark.parametrize("prelude, change, redirection", [
     pytest.param("file = 3", WRITE, "3<>data", id="pwrite"),
+    pytest.param("", "os.writev(3, [b'as', b'ked'])", "3<>data", id="writev"),
     pytest.param("", "os.write(2, b'asked')", "2<>data", id="output"),
     pytest.param("file = 3", "os.ftruncate(file, 0)", "3<>data", id="ftruncate"),
     pytest.param(OPENED, "os.ftruncate(file, 0)", "", id="control")])
 def test_a_change_to_an_inherited_file_is_saved_once(lab, prelude, change, redirection):
     assert_answer_stays(lab, prelude, change, b"reply", redirection)
+
+
+@pytest.mark.parametrize("descriptor", [2, 3])
+def test_a_file_that_a_colleague_has_emptied_does_not_get_its_first_line_again(lab, descriptor):
+    office, data, job = start_before(lab, "", f"os.write({descriptor}, b'asked')", f"{descriptor}>data", b"")
+    lose_verdict(office, data, job, lambda: data.write_bytes(b""))
+    assert data.read_bytes() == b""
+
+
+def test_an_inherited_file_that_a_colleague_has_closed_to_others_is_not_opened_again(lab):
+    office, data, job = start_before(lab, "", "os.fchmod(3, 0o777)", "3<>data")
+    lose_verdict(office, data, job, lambda: data.chmod(0o600))
+    assert data.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("prelude, redirection", [
+    pytest.param(MAPPED_TO_READ, "", id="mapped"),
+    pytest.param("file = 3", "3<>data", id="inherited"),
+    pytest.param("file = 2", "2<>data", id="output")])
+@pytest.mark.parametrize("change, content", [
+    pytest.param("assert os.write(file, b'ask') == 3", b"ask!t", id="write"),
+    pytest.param("os.ftruncate(file, 2)", b"!u", id="ftruncate")])
+def test_a_change_succeeds_if_the_file_shows_that_it_was_saved(lab, prelude, redirection, change, content):
+    office, data, job = start_before(lab, prelude, f"{change}; os.write(file, b'!')", redirection)
+    assert lose_verdict(office, data, job).status == 0, job.errors
+    assert data.read_bytes() == content
+
+
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+def test_a_long_write_to_an_inherited_file_is_finished_from_its_middle(lab, ending):
+    """As `tar c >archive` writes."""
+    content, source = os.urandom(12 << 20), lab.scratch / "source"
+    source.write_bytes(content)
+    office, data, job = start_before(lab, f"content = open('{source}', 'rb').read()", "print(os.write(3, content))", "3>data")
+    office.link("--mbit", "20"), job.tell()
+    eventually(lambda: data.stat().st_size > 2 << 20)
+    office.link("--cut"), office.daemon(ending), office.link("--heal", "--mbit", "1000"), office.daemon("start")
+    assert int(job.finish().output) == len(content) and data.read_bytes() == content
+
+
+@pytest.mark.known_bug("twice1", controls=["control"], race=True)
+@pytest.mark.parametrize("case", ["a colleague writes", "control"])
+def test_a_write_that_was_never_saved_outlasts_a_restart(lab, case):
+    """The colleague changes other bytes."""
+    office, data, job = start_before(lab, "", "os.pwrite(3, b'Q', 0)", "3<>data")
+    office.link("--cut"), job.tell(), await_rest(job), office.daemon("kill")
+    if case != "control":
+        overwrite(data, b"T", 4)
+    office.link("--heal"), office.daemon("start")
+    job.finish()
+    assert data.read_bytes() == (b"Quiet" if case == "control" else b"QuieT")

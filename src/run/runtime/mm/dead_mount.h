@@ -19,13 +19,16 @@ long sync_mapping(char* start, size_t length, int flags);
 // Waits for the daemon and the servers as a job does, however long that takes.
 long await_servers_of(Ino file);
 
+inline bool may_be_outage(long result) {
+  return result == -EIO || result == -ENOTCONN || result == -ECONNABORTED;
+}
+
 // For a call on the mount that may be made twice. The mount gives up after the client's patience.
 long outlast_outage(Ino file, auto call) {
   constexpr int kMostTries = 4;  // EIO may also be for good, as after a lost lock
   for (int tries = 1;; tries++) {
     const long result = call();
-    const bool may_be_outage = result == -EIO || result == -ENOTCONN || result == -ECONNABORTED;
-    if (!may_be_outage || tries == kMostTries) return result;
+    if (!may_be_outage(result) || tries == kMostTries) return result;
     AHEAD_PASS(await_servers_of(file));
   }
 }

@@ -2,9 +2,9 @@
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/syscalls/change.h"
 #include "run/runtime/syscalls/file_ops.h"
+#include "run/runtime/syscalls/mount_writes.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/open.h"
@@ -123,9 +123,7 @@ long sys_utime(const char* path, const utimbuf* times) {
 long change_bytes(const SyscallArgs& call, Mutation mutation) {
   const long result = job().overlay.is_paged(mutation.ino) ? kUseMount : mutate(mutation);
   if (result != kUseMount) return result;
-  return outlast_outage(mutation.ino, [&] {
-    return pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file");
-  });
+  return change_on_mount(call, mutation.ino, "a mapped file");
 }
 
 long SeekableOps::truncate(int fd, int64_t size) const {

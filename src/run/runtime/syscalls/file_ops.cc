@@ -177,6 +177,7 @@ class ShareOps final : public SeekableOps {
           call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
     }
     const auto ask_mount = [&] {
+      if (mode != FALLOC_FL_KEEP_SIZE) return change_on_mount(call, file.ino, "fallocate");
       return outlast_outage(file.ino, [&] { return pass(call, "f", "fallocate"); });
     };
     if (mode != 0 || exceeds_size_limit(end)) return ask_mount();

@@ -4,9 +4,11 @@
 #include <sys/uio.h>
 
 #include "run/runtime/kernel/originals.h"
+#include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/transfers.h"
+#include "run/runtime/syscalls/unanswered_change.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/path.h"
 #include "run/runtime/vfs/streams.h"
@@ -55,6 +57,36 @@ Use use_of(const SyscallArgs& call, size_t which) {
     default:
       return {};
   }
+}
+
+bool changes_file(const SyscallArgs& call, Use use) {
+  constexpr long kCalls[] = {SYS_ftruncate, SYS_fallocate, SYS_fchmod,      SYS_fchown,
+                             SYS_utimensat, SYS_fsetxattr, SYS_fremovexattr};
+  return use.writes || std::ranges::count(kCalls, call.number) > 0;
+}
+
+bool is_copy(const SyscallArgs& call) {
+  return call.number == SYS_sendfile || call.number == SYS_splice ||
+         call.number == SYS_copy_file_range;
+}
+
+// What a write has been given, if that can be read. It may refer to `single`.
+std::span<const iovec> parts_of(const SyscallArgs& write, iovec& single) {
+  if (is_copy(write)) return {};
+  single = {reinterpret_cast<void*>(write.arguments[1]), static_cast<size_t>(write.arguments[2])};
+  std::span<const iovec> parts(&single, 1);
+  if (write.number != SYS_write && write.number != SYS_pwrite64)
+    parts = {static_cast<const iovec*>(single.iov_base), single.iov_len};
+  const auto is_readable = [](const iovec& part) {
+    return readable_bytes(part.iov_base, part.iov_len) == part.iov_len;
+  };
+  return std::ranges::all_of(parts, is_readable) ? parts : std::span<const iovec>();
+}
+
+long length_of(std::span<const iovec> parts) {
+  size_t length = 0;
+  for (const iovec& part : parts) length += part.iov_len;
+  return static_cast<long>(length);
 }
 
 // So that it takes no more than it has claimed. A call with several buffers cannot be held to that.
@@ -108,9 +140,14 @@ class InheritedCall {
                         (call_.number == SYS_pwritev2 && call_.arguments[5] & RWF_APPEND));
     if (appends) use_.bytes_at_offset = 0;
     for (MountRetries retries(!use_.writes);; await_mount(file)) {
-      const long result = is_on_former_mount(fd()) ? try_stand_in() : try_itself();
+      std::optional<UnansweredChange> change;
+      if (!appends && changes_file(call_, use_)) change.emplace(call_, file);
+      may_be_saved_ = false;
+      long result = claim_.is_made() || is_on_former_mount(fd()) ? try_stand_in() : try_itself();
       // An append may have been saved, unless the mount was dead already.
-      if ((appends && result != -ENOTCONN) || !retries.allow(result)) {
+      const bool may_retry = (!appends || result == -ENOTCONN) && retries.allow(result);
+      if (change && may_be_saved_ && (may_retry || result > 0)) result = resolve(*change, result);
+      if (!may_retry || is_resolved_) {
         if (claim_.is_made()) claim_.settle(fd(), reached_, use_);
         return result;
       }
@@ -120,11 +157,55 @@ class InheritedCall {
  private:
   int fd() const { return present_number_of(static_cast<int>(call_.arguments[roles_.size()])); }
 
-  // A write moves the offset only by what has been saved, so one that fails can be made again.
+  // The daemon has ended during the call. If that has given a count, it was in the part that
+  // follows.
+  long resolve(const UnansweredChange& change, long result) {
+    const long answered = std::max(result, 0L);
+    const bool is_at_offset = use_.bytes_at_offset > 0;
+    // Before the wait, or a sharer would take the place where its bytes may be.
+    if (is_at_offset && result < 0 && !claim_.is_made()) {
+      if (claim_.make(fd(), -1, use_) < 0) die(kOutputInDoubt);
+      reached_ = claim_.start();
+    }
+    iovec single{};
+    std::optional<UnansweredWrite> write;
+    if (use_.writes) {
+      write = {.offset = static_cast<uint64_t>(start_of_write(answered)),
+               .parts = parts_of(call_, single),
+               .answered = static_cast<uint64_t>(answered),
+               .is_claimed = is_at_offset && claim_.is_made()};
+    }
+    const long length = write ? length_of(write->parts) : 0;
+    if (result > 0 && result == length) return result;
+    const long outcome = change.find_outcome(write);
+    if (outcome == UnansweredWrite::kMayBeRepeated) return result;
+    is_resolved_ = true;
+    // After an error, the program's complaint would go to the very same place.
+    if (outcome == UnansweredWrite::kUnknown && is_at_offset) die(kOutputInDoubt);
+    if (outcome == UnansweredWrite::kUnknown) return -EIO;
+    if (claim_.is_made()) {
+      reached_ = claim_.start() + claim_.bytes();
+    } else if (is_at_offset) {
+      sys(SYS_lseek, fd(), length - answered, SEEK_CUR);
+    }
+    return length;
+  }
+
+  long start_of_write(long answered) const {
+    if (use_.bytes_at_offset > 0)
+      return claim_.is_made() ? claim_.start() : sys(SYS_lseek, fd(), 0, SEEK_CUR) - answered;
+    if (!is_copy(call_)) return call_.arguments[3];
+    const auto* const place = reinterpret_cast<const long*>(call_.arguments[3]);
+    return call_.number != SYS_sendfile && place ? *place - answered : 0;
+  }
+
+  // A write moves the offset only by what has been saved.
   long try_itself() {
     if (use_.writes) sys(SYS_ioctl, fd(), kSaveEachWrite, 0);
     const long result = call_on_inherited(call_, roles_, make_call_);
-    if (use_.writes) sys(SYS_ioctl, fd(), kSaveInBackground, 0);
+    // A dead mount takes no call, but a synchronous write is two.
+    may_be_saved_ = result < 0 && (result != -ENOTCONN || sys(SYS_fcntl, fd(), F_GETFL) & O_DSYNC);
+    if (use_.writes) end_write(fd(), result);
     return result;
   }
 
@@ -143,7 +224,15 @@ class InheritedCall {
     if (must_finish) block_signals();
     const long result = call_on_inherited(call, roles_, must_finish ? call_now : make_call_);
     reached_ = sys(SYS_lseek, stand_in.get(), 0, SEEK_CUR);
+    may_be_saved_ = result < 0;
+    if (use_.writes) end_write(stand_in.get(), result);
     return result;
+  }
+
+  // A count hides the error of the part that has failed.
+  void end_write(long written_to, long result) {
+    const long told = sys(SYS_ioctl, written_to, kSaveInBackground, 0);
+    if (result > 0) may_be_saved_ = is_daemons_end(told) || is_daemons_end(-EIO);
   }
 
   const SyscallArgs& call_;
@@ -152,6 +241,8 @@ class InheritedCall {
   Use use_;
   Claim claim_;
   long reached_ = 0;
+  bool may_be_saved_ = false;  // the last try, or more of it than it has said
+  bool is_resolved_ = false;
 };
 
 }  // namespace

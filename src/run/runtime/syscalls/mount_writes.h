@@ -6,7 +6,13 @@
 #include <optional>
 #include <span>
 
+#include "run/runtime/kernel/waiting.h"
+
 namespace ahead::run {
+
+// Passes a call that changes `file`, its first argument, and outlasts an outage or the daemon. It
+// gives EIO if nobody can tell whether the change was saved.
+long change_on_mount(const SyscallArgs& call, Ino file, const char* reason);
 
 // As SeekableOps::store.
 long write_on_mount(int fd, std::span<const char> bytes, std::optional<uint64_t> offset);

@@ -143,10 +143,11 @@ class Translation {
            std::ranges::any_of(targets_, &Target::in_share);
   }
 
-  long run(long (*make_call)(const SyscallArgs&)) {
+  long run(long (*make_call)(const SyscallArgs&), bool* was_made = nullptr) {
     for (size_t i = 0, files = 0; i < roles_.size(); i++) {
       if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].open(call_.arguments[i], call_.number));
     }
+    if (was_made) *was_made = true;
     long result = call_on_inherited(call_, roles_, make_call);
     for (StandIn& stand_in : stand_ins_) {
       if (const long error = stand_in.finish(); error < 0 && result >= 0) result = error;
@@ -358,7 +359,7 @@ long call_at_offset(const SyscallArgs& call) {
   return call_now(call);
 }
 
-long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
+long pass(const SyscallArgs& call, std::string_view roles, const char* reason, bool* was_made) {
   if (roles.empty()) {
     AHEAD_PASS(wait_until_committed(reason));
     return call_outside(call);
@@ -371,7 +372,7 @@ long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
     const MayWaitOnMount waiting;
     std::optional<TimeOnMount> counted;
     if (translation.uses_mount()) counted.emplace(reason);
-    return translation.run(may_move_offset(call.number) ? call_at_offset : call_on_files);
+    return translation.run(may_move_offset(call.number) ? call_at_offset : call_on_files, was_made);
   }
   const size_t which = roles.find('i');
   return which == roles.npos ? translation.run(call_outside)

@@ -20,7 +20,10 @@ long call_at_offset(const SyscallArgs& call);
 //   f  a descriptor          p  a path             i  a process or thread id
 //   d  where the next        l  the same, not      -  anything else
 //      path starts              following a link
-long pass(const SyscallArgs& call, std::string_view roles, const char* reason);
+//
+// For a call on files, `was_made` is set once they are open, and so the kernel gets the call.
+long pass(const SyscallArgs& call, std::string_view roles, const char* reason,
+          bool* was_made = nullptr);
 // For a call that changes nothing outside the process, and so does not wait.
 long pass_at_once(const SyscallArgs& call, std::string_view roles);
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "run/state/unanswered_write.h"
 #include "run/supervisor/start/region.h"
 #include "wire/protocol/by_inode.h"
 
@@ -66,8 +67,10 @@ long ShareOutput::write_itself(std::string_view& rest) {
   const auto offset = [&] { return is_append ? 0 : sys(SYS_lseek, fd, 0, SEEK_CUR); };
   const long from = offset();
   const long written = sys(SYS_write, fd, rest.data(), rest.size());
-  if (written < 0 && is_append && written != -ENOTCONN) give_up(written);  // it may have been saved
+  const bool may_be_saved = std::exchange(was_cut_short_, false) || written != -ENOTCONN;
+  if (written < 0 && may_be_saved && (is_append || claim(rest) < 0)) give_up(written);
   if (written < 0) return written;
+  was_cut_short_ = written < std::ssize(rest);
   unsaved_.push_back({from, offset(), std::string(rest.substr(0, written))});
   rest.remove_prefix(written);
   return 0;
@@ -76,13 +79,19 @@ long ShareOutput::write_itself(std::string_view& rest) {
 long ShareOutput::write_to_stand_in(std::string_view& rest) {
   if (!stand_in_ && !unsaved_.empty()) return -ENOTCONN;
   if (const long opened = stand_in_ ? 0 : open_stand_in(); opened < 0) return opened;
+  ::fcntl(stand_in_.get(), F_SETFL, appends(description_) ? O_APPEND : 0);
+  if (const long claimed = claim(rest); claimed < 0) return claimed;
+  return write_all_at(stand_in_, unsaved_.back().bytes, unsaved_.back().from);
+}
+
+long ShareOutput::claim(std::string_view& rest) {
   const bool is_append = appends(description_);
-  ::fcntl(stand_in_.get(), F_SETFL, is_append ? O_APPEND : 0);
   const long end = sys(SYS_lseek, description_.get(), rest.size(), SEEK_CUR);
   if (end < 0) return end;
   const long start = end - std::ssize(rest);
   unsaved_.push_back({is_append ? 0 : start, is_append ? 0 : end, std::string(rest)});
-  return write_all_at(stand_in_, std::exchange(rest, {}), start);
+  rest = {};
+  return 0;
 }
 
 long ShareOutput::open_stand_in() {
@@ -93,22 +102,29 @@ long ShareOutput::open_stand_in() {
 }
 
 // Where its place is not known, it can only be looked for: the next daemon sends what it can.
-long ShareOutput::restore(const Written& written) {
+long ShareOutput::restore(const Written& written, const Fd& file) {
   const long room = written.to - written.from, size = std::ssize(written.bytes);
-  if (room == size) return write_all_at(stand_in_, written.bytes, written.from);
+  if (room == size) {
+    const iovec part{const_cast<char*>(written.bytes.data()), written.bytes.size()};
+    const UnansweredWrite write{
+        .offset = static_cast<uint64_t>(written.from), .parts = {&part, 1}, .is_claimed = true};
+    const long outcome = write.look_in(file.get());
+    if (outcome == UnansweredWrite::kUnknown) abandon_job(kOutputInDoubt);
+    if (outcome != UnansweredWrite::kMayBeRepeated) return std::min(outcome, 0L);
+    return write_all_at(stand_in_, written.bytes, written.from);
+  }
   constexpr long kFurthestSearch = 64 * kMiB;
   std::string found(std::clamp(room, 0L, size + kFurthestSearch), '\0');
-  const Result<Fd> file = open_file(path_of(file_), O_RDONLY);
-  if (!file) return -file.error().code;
-  const long got = sys(SYS_pread64, file->get(), found.data(), found.size(), written.from);
+  const long got = sys(SYS_pread64, file.get(), found.data(), found.size(), written.from);
   if (got < 0) return got;
   if (!::memmem(found.data(), got, written.bytes.data(), size)) give_up(-EIO);
   return 0;
 }
 
 long ShareOutput::restore_all() {
-  long result = open_stand_in();
-  for (const Written& written : unsaved_) result = result ?: restore(written);
+  const Result<Fd> file = open_file(path_of(file_), O_RDONLY);
+  long result = file ? open_stand_in() : -file.error().code;
+  for (const Written& written : unsaved_) result = result ?: restore(written, *file);
   result = result ?: sys(SYS_fsync, stand_in_.get());
   stand_in_ = Fd();
   return result;

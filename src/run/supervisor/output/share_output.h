@@ -1,8 +1,9 @@
 // Writes held output to an inherited file of the share, and outlasts the daemon's end.
 //
 // The mount saves in the background, so what it has taken is kept here, with its place, until it is
-// saved. If the mount dies first, all of that is written again through a stand-in: see
-// run/runtime/syscalls/inherited_calls.h. Each call ends the job if it cannot do its work.
+// saved. If the mount dies first, each is looked for. What is missing is written through a stand-in
+// (run/runtime/syscalls/inherited_calls.h), if that replaces nothing. Each call ends the job if it
+// cannot do its work.
 #pragma once
 
 #include <string>
@@ -32,8 +33,10 @@ class ShareOutput {
   // These give 0 or a negative errno. The first two take from `rest` what needs no second try.
   long write_itself(std::string_view& rest);
   long write_to_stand_in(std::string_view& rest);
+  // Takes all of `rest`, and moves the offset past it.
+  long claim(std::string_view& rest);
   long open_stand_in();
-  long restore(const Written& written);
+  long restore(const Written& written, const Fd& file);
   long restore_all();
 
   void recover(long failure);
@@ -42,6 +45,7 @@ class ShareOutput {
   Fd stand_in_;  // if there is one, it has taken all that is unsaved
   Ino file_;
   std::vector<Written> unsaved_;
+  bool was_cut_short_ = false;  // the last write, which hides the error of its next part
   MountRetries retries_{false};
 };
 
