@@ -447,6 +447,16 @@ bool HeldLocks::does_mount_hold_any(const std::vector<StreamId>& guards) const {
       streams_, [&](const auto& held) { return std::ranges::count(guards, held.second) > 0; });
 }
 
+void HeldLocks::hear_of_starting_jobs(std::function<bool(const StartingJob&)> confirm) {
+  const std::lock_guard lock(confirm_mutex_);
+  confirm_folders_ = std::move(confirm);
+}
+
+bool HeldLocks::confirm_folders_for(const StartingJob& job) const {
+  const std::lock_guard lock(confirm_mutex_);
+  return confirm_folders_ && confirm_folders_(job);
+}
+
 uint64_t HeldLocks::note_jobs_batch(std::vector<StreamId> guards) {
   if (guards.empty()) return 0;
   const std::lock_guard lock(mutex_);

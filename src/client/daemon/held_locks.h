@@ -91,6 +91,19 @@ class HeldLocks {
   std::vector<StreamId> still_held(std::vector<StreamId> streams) const;
   bool does_mount_hold_any(const std::vector<StreamId>& guards) const;
 
+  // The kernel grants a folder's flock unasked, so a job's caller may have one that is not yet
+  // here.
+  struct StartingJob {
+    pid_t process = 0;
+    // For any thread.
+    std::function<bool()> has_gone;
+    std::function<void(Status)> go_on;
+  };
+  // `confirm` must not wait. An empty one ends that.
+  void hear_of_starting_jobs(std::function<bool(const StartingJob&)> confirm);
+  // False if no such lock can be. Otherwise `go_on` is called once the servers have granted all.
+  bool confirm_folders_for(const StartingJob& job) const;
+
   // A lock is released only after the batches of the jobs that run under it. The first of these
   // returns a number for the second. The third waits for those sent so far, up to that one.
   uint64_t note_jobs_batch(std::vector<StreamId> guards);
@@ -153,6 +166,8 @@ class HeldLocks {
   dev_t device_ = 0;
   std::string boot_id_;
   uint64_t started_ = 0;  // this daemon, in clock ticks
+  mutable std::mutex confirm_mutex_;
+  std::function<bool(const StartingJob&)> confirm_folders_;
   mutable std::mutex lost_mutex_;
   mutable std::map<LostFile, Lost> lost_;  // for as long as anybody may have them open
   mutable Clock::time_point next_search_;

@@ -214,6 +214,10 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   if (!is_served || std::exchange(job->greeted, true)) {
     return send(*job, JobRefused{"the client is of another version: restart it"});
   }
+  if (hello.former_stream || !awaits_folder_locks(job, hello)) welcome(job, std::move(hello));
+}
+
+void JobServer::welcome(const JobPtr& job, JobHello hello) {
   // There is room for every job of an earlier daemon, since a refusal would end it.
   if (recoveries_ >= kMaxRecoveriesOfUser + (hello.former_stream ? kMaxJobsOfUser : 0))
     return send(
@@ -327,11 +331,6 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
   unsent.charge = charge(job, bytes);
   job->unsent.push_back(std::move(unsent));
   send_unsent(job);
-}
-
-void JobServer::allow(Ino file) {
-  barred_files_.erase(barred_files_.find(file));
-  send_barred();
 }
 
 void JobServer::note_unsaved_writes(Ino file, uint64_t number) {

@@ -170,7 +170,13 @@ class FolderLocks::Folder {
   Flock granted_ = Flock::none;  // by the servers, and not being given back
 };
 
+FolderLocks::FolderLocks(Client& client) : client_(client) {
+  client_.held_locks().hear_of_starting_jobs(
+      std::bind_front(&FolderLocks::confirm_in_background, this));
+}
+
 FolderLocks::~FolderLocks() {
+  client_.held_locks().hear_of_starting_jobs({});
   life_->has_ended = true;
   const std::lock_guard lock(life_->in_use);
 }
@@ -247,23 +253,41 @@ void FolderLocks::follow(Folder& folder) {
   }
 }
 
-Status FolderLocks::confirm_for(Request& request) {
+Status FolderLocks::confirm(pid_t thread, const std::function<Status(bool)>& keep_waiting) {
   std::unique_lock lock(mutex_);
   const auto folders = folders_;
   lock.unlock();
-  if (folders.empty() || request.thread == 0 || request.is_self_access()) return {};
   for (const auto& [ino, folder] : folders) {
-    for (auto pause = kFirstPause; folder->has_unconfirmed_lock(request.thread);
+    for (auto pause = kFirstPause; folder->has_unconfirmed_lock(thread);
          pause = std::min(2 * pause, kLongestPause)) {
       const Status told = folder->tell_servers();
       if (told) continue;
       if (told.error().code != EAGAIN) return Error{EIO};
-      AHEAD_TRY(request.set_interruptible(Interruptible::yes));
-      if (pause == kLongestPause && request.give_way()) return Error{EINTR};
+      AHEAD_TRY(keep_waiting(pause == kLongestPause));
       std::this_thread::sleep_for(pause);
     }
   }
   return {};
+}
+
+Status FolderLocks::confirm_for(Request& request) {
+  if (request.thread == 0 || request.is_self_access()) return {};
+  return confirm(request.thread, [&](bool has_waited_long) -> Status {
+    AHEAD_TRY(request.set_interruptible(Interruptible::yes));
+    return has_waited_long && request.give_way() ? Error{EINTR} : Status();
+  });
+}
+
+bool FolderLocks::confirm_in_background(const HeldLocks::StartingJob& job) {
+  if (const std::lock_guard lock(mutex_); folders_.empty() || job.process == 0) return false;
+  start_when_possible(client_, [this, life = life_, job] {
+    const std::shared_lock in_use(life->in_use);
+    if (life->has_ended) return;
+    job.go_on(confirm(job.process, [&](bool) {
+      return life->has_ended || job.has_gone() ? Error{EINTR} : Status();
+    }));
+  });
+  return true;
 }
 
 }  // namespace ahead::client::mount

@@ -3,7 +3,8 @@
 //
 // Before each request is served, /proc is asked whether an open folder has been locked. If its
 // caller has such a lock, or an ancestor has, the request waits until the servers have granted that
-// too. So nothing is read or changed under a lock that another client holds.
+// too. So does the start of a job, whose calls are no such requests. So nothing is read or changed
+// under a lock that another client holds.
 //
 // To have flock itself wait or fail, the daemon takes another client's lock in its own kernel. It
 // does so when the folder is opened, since it cannot know when a program is about to lock.
@@ -16,6 +17,7 @@
 #include <shared_mutex>
 
 #include "base/result.h"
+#include "client/daemon/client.h"
 #include "fs/inode.h"
 
 namespace ahead::client::mount {
@@ -26,6 +28,7 @@ struct Handle;
 // One user's. For any thread.
 class FolderLocks {
  public:
+  explicit FolderLocks(Client& client);
   ~FolderLocks();
 
   // Before the open of a folder is answered.
@@ -46,12 +49,17 @@ class FolderLocks {
     std::atomic<bool> has_ended = false;
   };
 
+  // `keep_waiting` comes before each pause, and its error ends the wait.
+  Status confirm(pid_t thread, const std::function<Status(bool has_waited_long)>& keep_waiting);
+  // See HeldLocks::confirm_folders_for.
+  bool confirm_in_background(const HeldLocks::StartingJob& job);
   std::shared_ptr<Folder> find(Ino folder);
   // Null if too many are open.
   std::shared_ptr<Folder> add(Request& request, const std::shared_ptr<Handle>& handle);
   // On a thread of its own, until the folder has been closed.
   void follow(Folder& folder);
 
+  Client& client_;
   const std::shared_ptr<Life> life_ = std::make_shared<Life>();
   std::mutex mutex_;
   std::map<Ino, std::shared_ptr<Folder>> folders_;

@@ -152,8 +152,8 @@ class Handles {
   std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
   std::unordered_map<Ino, Pages> pages_;
   std::unordered_map<Ino, uint64_t> least_sizes_;
-  std::unordered_multiset<Ino> written_;  // once for each handle that writes
-  FolderLocks folder_locks_;              // last, since its threads use the rest
+  std::unordered_multiset<Ino> written_;       // once for each handle that writes
+  FolderLocks folder_locks_{share_.client()};  // last, since its threads use the rest
 };
 
 }  // namespace ahead::client::mount
