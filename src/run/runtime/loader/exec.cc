@@ -22,7 +22,7 @@
 namespace ahead::run {
 namespace {
 
-constexpr int kMaxInterpreters = 4;
+constexpr int kMaxInterpreters = 5;
 
 // Calls `move(address, bytes)` for each thing that is handed over, so that sizing, writing and
 // reading agree. A length comes before what it measures.
