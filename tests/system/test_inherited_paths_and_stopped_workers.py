@@ -22,11 +22,20 @@ def after_a_restart(lab, ending, text):
     return job.finish().output
 
 
-@pytest.mark.known_bug("load5", controls=["control"])
 @pytest.mark.parametrize("ending", ["kill", "stop", "control"])
 def test_an_inherited_file_keeps_its_path_after_a_restart(lab, ending):
     """P139, P186."""
     assert after_a_restart(lab, ending, 'print(os.path.relpath(os.path.realpath("/dev/stdin")))') == "input\n"
+
+
+def test_a_child_finds_its_parents_inherited_file_after_a_restart(lab):
+    text = 'print(os.path.relpath(subprocess.check_output(["readlink", "-n", f"/proc/{os.getpid()}/fd/0"], text=True)))'
+    assert after_a_restart(lab, "kill", text) == "input\n"
+
+
+def test_the_path_of_an_inherited_file_leads_to_it_when_it_is_renamed_after_a_restart(lab):
+    text = 'os.rename("input", "moved"), open("input", "w").close(), print(open(os.readlink("/proc/self/fd/0")).read(), end="")'
+    assert after_a_restart(lab, "kill", text) == "text\n"
 
 
 @LAUNCHERS

@@ -135,6 +135,27 @@ long read_cwd_link(Path& text) {
   return text.cut_to(length), 0;
 }
 
+// The kernel gives the path of a file on a detached mount without the mount point. That mount knows
+// nothing of later renames either, so the name may be another file's by now.
+[[gnu::noinline]] long add_lost_mount_point(Ino file, Path& text) {
+  Path whole;
+  whole.assign(job().settings.mount.text());
+  if (is_below(text.text(), whole.text())) return 0;
+  Target named;
+  const long result = whole.append(text.text())
+                          ? find(AT_FDCWD, whole.c_str(), AT_SYMLINK_NOFOLLOW, named)
+                          : -ENAMETOOLONG;
+  if (result == kRestart) return result;
+  if (result == 0 && named.in_share && named.inode.ino == file) return text.assign(whole.text()), 0;
+  return set_path_by_inode(text, file), 0;
+}
+
+long read_kernels_link(const Target& link, Path& text) {
+  const long length = sys(SYS_readlink, link.path, text.bytes, sizeof text.bytes - 1);
+  AHEAD_PASS(depend_on_process(link.proc.pid, link.proc.real_pid) ?: length);
+  return text.cut_to(length), 0;
+}
+
 long read_own_link(const Target& link, Path& text) {
   if (link.own_link == Target::OwnLink::self) {
     text.assign(Decimal(process().pid));
@@ -147,12 +168,11 @@ long read_own_link(const Target& link, Path& text) {
     AHEAD_PASS(link_text_of_local(link.fd, text));
     return file.kind == Descriptor::Kind::local ? note_look_at_place(text) : 0;
   }
-  if (link.own_link == Target::OwnLink::anothers_file) {
-    if (link.linked.ino != Ino::none) return path_of(link.linked, text);
-    const long length = sys(SYS_readlink, link.path, text.bytes, sizeof text.bytes - 1);
-    AHEAD_PASS(depend_on_process(link.proc.pid, link.proc.real_pid) ?: length);
-    return text.cut_to(length), 0;
-  }
+  if (link.own_link == Target::OwnLink::anothers_file)
+    return link.linked.ino != Ino::none ? path_of(link.linked, text)
+                                        : read_kernels_link(link, text);
+  if (link.own_link == Target::OwnLink::inherited_file)
+    return read_kernels_link(link, text) ?: add_lost_mount_point(link.linked.ino, text);
   const std::optional<RunningProgram> runs = program_of(link.proc.pid);
   if (!runs || runs->ino == Ino::none) {
     const long result = read_program_link(link.proc, text);

@@ -143,14 +143,6 @@ long find_descriptor_of(const ProcName& owner, int fd, Descriptor& entry) {
   return 0;
 }
 
-// The entry may be changing. Its inode is one word, and the rest only helps to find a name.
-long find_file_of(const ProcName& owner, int fd, SharedFile& file) {
-  Descriptor entry;
-  AHEAD_PASS(find_descriptor_of(owner, fd, entry));
-  file = SharedFile::of(entry);
-  return 0;
-}
-
 long read_program_link(const ProcName& owner, Path& text) {
   const std::optional<RunningProgram> runs = program_of(owner.pid);
   if (!runs) return -ENOENT;

@@ -16,11 +16,9 @@ long depend_on_steps_of(Process& other) REQUIRES_JOB_LOCK;
 // does. It does nothing for the caller's own process.
 long depend_on_process(pid_t pid, pid_t real_pid);
 
-// The kernel knows neither a working folder in the share nor an open file there. These give the
-// one that another process has, with no inode if it is not in the share, or -EACCES if its memory
-// may not be read.
+// The kernel knows no working folder in the share. This gives the one that another process has,
+// with no inode if it is not in the share, or -EACCES if its memory may not be read.
 long find_cwd_of(const ProcName& owner, SharedFile& folder);
-long find_file_of(const ProcName& owner, int fd, SharedFile& file);
 // A copy of the entry, which may be changing unless it is the caller's own.
 long find_descriptor_of(const ProcName& owner, int fd, Descriptor& entry);
 

@@ -61,7 +61,8 @@ struct Target {
     none,
     cwd,
     executable,
-    anothers_file,  // `linked`, or else what the kernel says
+    anothers_file,   // `linked`, or else what the kernel says
+    inherited_file,  // `linked`, which may be open on a former daemon's mount
     descriptor,
     self
   } own_link{};
