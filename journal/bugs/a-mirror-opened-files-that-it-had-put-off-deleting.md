@@ -13,10 +13,10 @@ gives every folder its source's rights, whatever is left below it.
 **Fix.** After any problem, `Pass::check_opening` refuses to give a folder rights that let more people in, or to finish an unfinished one, if something that was
 to be deleted lies below it.
 
-**Cost.** Such a folder keeps its old rights until a run has no problem.
+`CopyRights::close_before_filling` had the same fault: a folder that had to be closed to somebody got its source's owner, group and list before anything
+was deleted. It now gives only the rights that both the old and the new list give, and a folder that is to change its owner is root's meanwhile.
+Closing it to all was rejected, since that would lock out those who stay.
 
-**What is left.** `CopyRights::close_before_filling` runs before anything is deleted. If a folder must be closed to somebody, it gets its source's owner,
-group and list at once, and those may let in somebody else. To close it to all until the end of the run would lock out its users each time, so that was not built.
+**Cost.** Such a folder lets in nobody new until the end of a run that leaves nothing undeleted below it.
 
-**Test.** `test_a_mirror_that_puts_off_deleting_does_not_open_what_it_would_delete` in `test_copies_over_older_copies.py`.
-`test_nor_does_one_that_must_first_close_that_folder_to_somebody_else` shows what is left.
+**Test.** `test_a_mirror_that_puts_off_deleting_does_not_open_what_it_would_delete` in `test_copies_over_older_copies.py`, and the two after it.

@@ -3,7 +3,7 @@ import os
 
 import pytest
 from controls import trigger
-from harness import local
+from harness import BIN, local
 from rights_rig import root  # noqa: F401
 from test_shared_host import ALICE, BOB, EVE, Login
 
@@ -76,7 +76,6 @@ def test_a_mirror_that_puts_off_deleting_does_not_open_what_it_would_delete(lab,
     assert bob.plain(f"ls {copy}/plans").output.split() == list("12345")
 
 
-@pytest.mark.known_bug("keeper3", controls=("control",))
 @trigger("another reader")
 def test_nor_does_one_that_must_first_close_that_folder_to_somebody_else(lab, host, case):
     """P54. The folder's list loses Eve as it gains Bob. In the control she stays."""
@@ -88,3 +87,25 @@ def test_nor_does_one_that_must_first_close_that_folder_to_somebody_else(lab, ho
     bob.plain(f"umask 077; echo mine >{source}/notes")
     alice.plain(mirror, status=1)
     assert bob.plain(f"cat {copy}/plans/salaries", status=None).output == ""
+
+
+@pytest.mark.parametrize("verb", ["import", "export"])
+@pytest.mark.parametrize("before, change", [
+    (f"chown {EVE} plans", f"chown {BOB} plans"),
+    (f"chgrp {EVE} plans; chmod 750 plans", f"chgrp {BOB} plans"),
+    (f"setfacl -m u:{EVE}:rx plans", f"setfacl -m u:{BOB}:rx -x u:{EVE} plans"),
+], ids=["owner", "group", "list"])
+def test_a_folder_that_passes_to_another_user_admits_neither_meanwhile(lab, root, host, verb, before, change):  # noqa: F811
+    """P54. Alice may read it throughout. A folder that is in the way of a file stops all deleting."""
+    alice, bob, eve = [Login(host, user) for user in (ALICE, BOB, EVE)]
+    inside, outside = "tree", lab.scratch / "tree"
+    source, copy = (inside, outside) if verb == "export" else (outside, inside)
+    mirror = f"{BIN}/ahead {verb} {source} {copy} --mirror --exclude '*.o'"
+    root.plain(f"umask 022; mkdir {source}; cd {source}; mkdir -m 700 plans; touch plans/{{1..5}}; echo secret >plans/salaries")
+    root.plain(f"(cd {source}; {before}; setfacl -m u:{ALICE}:rx plans); {mirror}")
+    assert eve.plain(f"cat {copy}/plans/salaries").output == "secret\n"
+    root.plain(f"(cd {source}; rm plans/salaries; {change}; touch notes); mkdir {copy}/notes; touch {copy}/notes/kept.o")
+    root.plain(mirror, status=1)
+    assert [one.plain(f"cat {copy}/plans/salaries", status=None).output for one in (alice, bob, eve)] == ["secret\n", "", ""]
+    root.plain(f"rm -r {copy}/notes; {mirror}")
+    assert bob.plain(f"ls {copy}/plans").output.split() == list("12345")

@@ -103,10 +103,15 @@ Status CopyRights::close_before_filling(const TreeEntry& source, TreeEntry& copy
                      "put into it" +
                      (user_.owns(has) ? "; --overwrite would change its owner and mode" : "")};
   }
+  // Nobody new gets in yet, not even as its owner: it may hold what its source has lost or closed.
+  const std::string old = list_in_force(copy);
+  const std::string common = granting_no_more(list, has_its_group ? old : for_another_group(old));
+  if (!closed.lists.access.empty()) closed.lists.access = common;
   closed.inode = has;
-  const uint32_t rights = wanted.mode & (has_lists ? UINT32_MAX : has.mode) & (S_IRWXG | S_IRWXO);
-  closed.inode.mode = (has.mode & ~(S_IRWXG | S_IRWXO)) | rights;
-  closed.inode.uid = wanted.uid, closed.inode.gid = wanted.gid;
+  closed.inode.mode =
+      (has.mode & ~(S_IRWXG | S_IRWXO)) | (mode_of_list(common) & (S_IRWXG | S_IRWXO));
+  closed.inode.uid = has.uid == wanted.uid ? has.uid : user_.uid;
+  closed.inode.gid = wanted.gid;
   const Status given = give_rights(copy, closed);
   return is_refusal_of_lists(given, copy, closed) ? close_before_filling(source, copy) : given;
 }

@@ -23,6 +23,19 @@ const ListEntry* find_like(const ListEntry& entry, const std::vector<ListEntry>&
   return found == entries.end() ? nullptr : &*found;
 }
 
+// What all who fall under that entry of `after` may do by `before`. Whoever is named in only one of
+// the two may fall under any entry of the other.
+uint16_t earlier_rights(const ListEntry& entry, const std::vector<ListEntry>& before,
+                        const std::vector<ListEntry>& after) {
+  uint16_t rights = S_IRWXO;
+  for (const ListEntry& old : before) {
+    const bool are_same_people = old.tag == entry.tag && old.id == entry.id;
+    if (are_same_people || !find_like(entry, before) || !find_like(old, after))
+      rights &= old.rights;
+  }
+  return rights;
+}
+
 }  // namespace
 
 std::string list_of(const std::vector<ListEntry>& entries) {
@@ -45,18 +58,20 @@ std::string list_under(uint32_t mode, std::string_view extended) {
   return list;
 }
 
-// Whoever is named in only one of the two may fall under any entry of the other.
 bool may_grant_more(std::string_view wanted, std::string_view has) {
   const std::vector<ListEntry> before = effective_entries(has), after = effective_entries(wanted);
-  for (const ListEntry& old : before) {
-    for (const ListEntry& entry : after) {
-      const bool are_same_people = old.tag == entry.tag && old.id == entry.id;
-      const bool may_overlap =
-          are_same_people || !find_like(entry, before) || !find_like(old, after);
-      if (may_overlap && (entry.rights & ~old.rights) != 0) return true;
-    }
+  return std::ranges::any_of(after, [&](const ListEntry& entry) {
+    return (entry.rights & ~earlier_rights(entry, before, after)) != 0;
+  });
+}
+
+std::string granting_no_more(std::string_view wanted, std::string_view has) {
+  const std::vector<ListEntry> before = effective_entries(has), after = effective_entries(wanted);
+  std::vector<ListEntry> entries = entries_of(wanted);
+  for (ListEntry& entry : entries) {
+    if (find_like(entry, after)) entry.rights &= earlier_rights(entry, before, after);
   }
-  return false;
+  return list_of(entries);
 }
 
 std::string for_another_group(std::string_view list) {

@@ -16,6 +16,8 @@ std::string list_under(uint32_t mode, std::string_view extended);
 
 // False only if `wanted` gives nobody but the owner a right that `has` does not.
 bool may_grant_more(std::string_view wanted, std::string_view has);
+// `wanted`, without any such right.
+std::string granting_no_more(std::string_view wanted, std::string_view has);
 
 // For a file that cannot keep its group. Neither that group nor the new one gains by it.
 std::string for_another_group(std::string_view list);
