@@ -12,7 +12,7 @@ Found by: a tester of the fix for [an ignored Ctrl-Z](control-z-suspended-a-job-
 
 **Not fixed.** A `SIGTSTP` that comes after `bg`, but before `ahead run` has had a core again, stops it at once, ahead of its command. A second round in the test met that once in 20 runs, and was taken out.
 
-**Cost.** If the command is stopped much later for another reason, `ahead run` stops too, and a `SIGCONT` to the command alone does not continue it.
+**Cost.** If the command is stopped much later for another reason, `ahead run` stops too, and a `SIGCONT` to the command alone does not continue it. The fix caused two hangs: [after such a pause](a-job-never-returned-after-its-command-was-paused.md), and [under a script that catches the signal](control-z-stopped-a-shell-under-a-script-that-caught-it.md).
 
 **Wrong guess.** That the first test failed every time. The command was sometimes stopped before `ahead` looked, and a strict mark then failed CI. It now takes its time.
 

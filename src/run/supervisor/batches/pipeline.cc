@@ -3,6 +3,7 @@
 #include "run/state/probes.h"
 #include "run/supervisor/batches/restamps.h"
 #include "run/supervisor/batches/temporaries.h"
+#include "run/supervisor/command_news.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/rollback.h"
 
@@ -407,6 +408,7 @@ void Pipeline::confirm(Pending& batch) {
     const JobLock lock;
     for (Record* record : records) run::confirm(*record, confirmation);
     for (const Inode& inode : batch.verdict.inodes) job().overlay.confirm(inode);
+    publish_command();  // a Ctrl-Z may answer this batch's output
     job().journal.confirmed = batch.range.boundary->at;
     job().looks.free_confirmed();
     job().journal.progress.notify();

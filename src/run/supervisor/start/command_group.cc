@@ -108,10 +108,9 @@ bool CommandGroup::repeat(int signal, pid_t sender) {
 bool CommandGroup::runs_on_after_stop() {
   const pid_t command = command_;
   if (!command || is_stopped(command)) return false;
-  // The runtime catches a signal that the program ignores on a guess.
-  const uint64_t ignored =
-      signals_of(command, "SigIgn:") | (ignores_stop_ ? signals_of(command, "SigCgt:") : 0);
-  if (!(ignored & bit_of(SIGTSTP))) return false;
+  // The runtime catches a signal that the program ignores on a guess, and then ignores it too.
+  const uint64_t caught = ignores_stop_ ? signals_of(command, "SigCgt:") : 0;
+  if (!((caught | signals_of(command, "SigIgn:")) & bit_of(SIGTSTP))) return false;
   is_suspended_ = false;
   return true;
 }

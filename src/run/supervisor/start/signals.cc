@@ -1,7 +1,12 @@
 #include "run/supervisor/start/signals.h"
 
+#include <poll.h>
+#include <sys/wait.h>
+
+#include "run/state/sys.h"
 #include "run/state/witness.h"
 #include "run/supervisor/start/command_group.h"
+#include "run/supervisor/start/launch.h"
 #include "run/supervisor/stops.h"
 #include "run/supervisor/terminal/own_terminal.h"
 
@@ -15,6 +20,20 @@ int pending_stop() {
     if (is_pending(signal)) return signal;
   }
   return 0;
+}
+
+// A child that continues us once the command's process has ended. 0 if none can be had.
+pid_t start_waker(pid_t command) {
+  const long opened = sys(SYS_pidfd_open, command, 0);
+  if (opened < 0) return 0;
+  const Fd handle(static_cast<int>(opened));
+  const pid_t parent = ::getpid(), waker = ::fork();
+  if (waker != 0) return waker < 0 ? 0 : waker;
+  end_with_parent(parent);
+  pollfd end{handle.get(), POLLIN};
+  ::poll(&end, 1, -1);
+  if (::getppid() == parent) ::kill(parent, SIGCONT);
+  ::_exit(0);
 }
 
 }  // namespace
@@ -73,6 +92,9 @@ std::optional<Signals::Heard> Signals::hear(GroupWitness& witness) {
   Heard heard{*info, witness.group_of(*info), needs_passing_on(*info)};
   if (heard.number() == SIGCONT) {
     asked_stop_ = 0;
+    // The waker's is not for a command that a rollback has given a new process.
+    if (waker_ && static_cast<pid_t>(info->ssi_pid) == std::exchange(waker_, 0))
+      heard.is_for_command = false;
     if (pending_stop()) return std::nullopt;  // which has cancelled it, and the witness's copy too
   }
   if (heard.group && !is_our_own(*info) &&
@@ -114,8 +136,15 @@ std::optional<Signals::Heard> Signals::hear_stop(int signal, GroupWitness& witne
 bool Signals::stop_if_asked(pid_t command, bool awaits_terminal) {
   if (awaits_terminal && is_stop_ignored_) return false;
   if (!asked_stop_ || !is_still_stopped(command) || is_pending(SIGCONT)) return false;
-  ::raise(asked_stop_);
-  let_pending_act(std::exchange(asked_stop_, 0));
+  const int signal = std::exchange(asked_stop_, 0);
+  ::raise(signal);  // first, so that the waker's SIGCONT cancels it
+  if (!is_stop_ignored_) return let_pending_act(signal), true;
+  // This may be another stop, by somebody who will continue the command alone, as cpulimit does.
+  waker_ = start_waker(command);
+  if (!waker_) return take_pending(set_of({signal})), false;
+  let_pending_act(signal);
+  ::kill(waker_, SIGKILL);
+  ::waitpid(waker_, nullptr, 0);
   return true;
 }
 

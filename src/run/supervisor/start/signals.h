@@ -48,6 +48,7 @@ class Signals {
   bool has_job_control_ = false;
   int asked_stop_ = 0;
   bool is_stop_ignored_ = false;  // that one, by the command
+  pid_t waker_ = 0;               // until the next SIGCONT, which may be from it
 };
 
 // It tells of a child of ours, or of a write of ours that has failed.

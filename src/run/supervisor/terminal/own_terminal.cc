@@ -8,10 +8,12 @@
 #include <sys/wait.h>
 
 #include "run/supervisor/start/command_group.h"
+#include "run/supervisor/start/group_witness.h"
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/stops.h"
+#include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
 namespace {
@@ -63,6 +65,20 @@ void stand_for_child(const std::function<void(const siginfo_t&)>& hear) {
 }
 
 bool shares_group_with_script() { return ::getpgid(::getppid()) == ::getpgrp(); }
+
+bool would_stop_with(pid_t group, pid_t process) {
+  const uint64_t withstood = signals_of(process, "SigCgt:") | signals_of(process, "SigIgn:") |
+                             signals_of(process, "SigBlk:");
+  return is_member(process, group) && !(withstood & bit_of(SIGTSTP));
+}
+
+// For a key that the command ignores. We give the screen back only if the script stops, or one
+// around it: otherwise nobody would continue us.
+void pass_stop_to_script(pid_t script, pid_t front, pid_t group) {
+  if (!is_member(script, group)) return;
+  const bool stops = would_stop_with(group, script) || would_stop_with(group, group);
+  ::kill(stops ? front : script, SIGTSTP);
+}
 
 FileId id_of(int fd) {
   struct stat status;
@@ -120,7 +136,7 @@ Result<pid_t> OwnTerminal::fork(Child child) {
     type_unseen(typed.first);
     save_own_terminal(slave_.get(), notices_.get());
   }
-  const bool is_in_script = shares_group_with_script();
+  const pid_t script = shares_group_with_script() ? ::getppid() : 0;
   const pid_t front = ::getpid(), front_group = ::getpgrp(), pid = ::fork();
   if (pid < 0) return system_error("fork");
   if (!screen_ && pid != 0) {
@@ -128,7 +144,7 @@ Result<pid_t> OwnTerminal::fork(Child child) {
     command_group().start_scout();
   }
   if (!screen_) return pid;
-  if (pid == 0) return start_session(front, front_group, is_in_script, child), 0;
+  if (pid == 0) return start_session(front, front_group, script, child), 0;
 
   leader_ = pid;
   to_copier_ = Fd();
@@ -142,7 +158,7 @@ Result<pid_t> OwnTerminal::fork(Child child) {
 
 // The leader stands where `ahead run` would in the user's session. So it gives that group the keys'
 // signals, and a script around `ahead shell -- make` stops or ends with make.
-void OwnTerminal::start_session(pid_t front, pid_t front_group, bool is_in_script, Child child) {
+void OwnTerminal::start_session(pid_t front, pid_t front_group, pid_t script, Child child) {
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_BLOCK, &all, nullptr);
@@ -165,10 +181,12 @@ void OwnTerminal::start_session(pid_t front, pid_t front_group, bool is_in_scrip
         info.si_code == SI_KERNEL || command_group().is_scout(info.si_pid);
     if (signal == SIGCONT || (is_from_terminal && is_for_foreground(signal)))
       command_group().repeat(signal, info.si_pid);
-    // An editor that has read Ctrl-Z stops its group by itself. The key stops a script even if its
-    // command ignores it.
-    if (signal == SIGTSTP && (is_in_script || !command_group().runs_on_after_stop()))
+    // An editor that has read Ctrl-Z stops its group by itself.
+    if (signal == SIGTSTP && command_group().runs_on_after_stop()) {
+      pass_stop_to_script(script, front, front_group);
+    } else if (signal == SIGTSTP) {
       ::kill(front, signal);
+    }
     if (is_from_terminal && (signal == SIGINT || signal == SIGQUIT))
       ::kill(front_group > 1 ? -front_group : front, signal);
   });

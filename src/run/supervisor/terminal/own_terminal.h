@@ -46,7 +46,7 @@ class OwnTerminal {
 
  private:
   void type_unseen(const std::string& keys) const;
-  void start_session(pid_t front, pid_t front_group, bool is_in_script, Child child);
+  void start_session(pid_t front, pid_t front_group, pid_t script, Child child);
 
   std::optional<Screen> screen_;
   Copier::Ends copiers_;
