@@ -97,6 +97,8 @@ The acceptance check's builds, as multiples of local disk's time, on 32 idle cor
 | | ec6f3d84 | 1.38, 1.40, 1.36 | 1.36, 1.29, 1.37 | 1.20, 1.26, 1.16 | 1.11, 1.08, 1.32 | 1.41, 1.35, 1.39 |
 | | 00b2a39c | 1.31, 1.32, 1.27 | 1.28, 1.31, 1.25 | 1.21, 1.21, 1.20 | 1.03, 1.20, 1.06 | 1.35, 1.37, 1.28 |
 | | 2dccfb7c | 1.43, 1.38, 1.40 | 1.37, 1.36, 1.36 | 1.17, 1.24, 1.17 | 1.11, 1.20, 1.19 | 1.40, 1.43, 1.42 |
+| | 00b2a39c | 1.33, 1.29, 1.37 | 1.33, 1.27, 1.32 | 1.18, 1.24, 1.23 | 1.07, 1.10, 1.09 | 1.31, 1.31, 1.36 |
+| | 69d5f2c3 | 1.36, 1.37, 1.40 | 1.39, 1.38, 1.41 | 1.22, 1.18, 1.24 | 1.08, 1.11, 1.21 | 1.39, 1.40, 1.40 |
 | `ahead run`, at a terminal | 00b2a39c | 2.43, 2.42, 2.45 | 2.41, 2.45, 2.52 | 1.71, 1.87, 1.83 | 1.15, 1.25, 1.19 | 4.15, 3.49, 3.75 |
 | | b0d827d4 | 2.48, 2.49, 2.72 | 2.49, 2.47, 2.47 | 2.00, 1.92, 1.90 | 1.13, 1.13, 1.23 | 3.57, 3.55, 3.53 |
 | | 00b2a39c | 2.52, 2.44, 2.52 | 2.50, 2.12, 2.44 | 1.77, 1.74, 1.96 | 1.26, 1.26, 1.13 | 3.62, 3.52, 3.54 |
