@@ -376,6 +376,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
       change.is_guess = is_guess;
       if (is_guess) actor().depend_through(change.at);
       if (piece) job().last_piece = {file.ino, change.at};
+      planned.touches[0].changes_access = false;  // the first part has cleared the bits
     }
     if (up_to_date && !thread().waits_at_end) file.validated = {inode.content_version, true};
     return finish();
