@@ -13,7 +13,7 @@ Under the next daemon the job made its change again, which destroyed that write,
 | The file | The call |
 |---|---|
 | Has the change time that the cache had before the try | Is made again, as it was never saved |
-| Has the write's bytes, or the truncation's size | Succeeds, with no second try |
+| Has the write's bytes, the truncation's size, or [the result of a `fallocate` or `fsetxattr`](a-lone-jobs-change-is-in-doubt-at-a-restart.md) | Succeeds, with no second try |
 | Ends where the write, or its saved first part, does, and is not empty. Or a sharer of the log has left a hole there | Is made again, and replaces nothing |
 | Anything else | Gives `EIO`. A write at the offset ends the job |
 

@@ -12,6 +12,11 @@ OPENED = "file = os.open('data', os.O_RDWR)"
 MAPPED = OPENED + "; pages = mmap.mmap(file, 0); pages[0]"
 MAPPED_TO_READ = OPENED + "; pages = mmap.mmap(file, 0, prot=mmap.PROT_READ); pages[0]"
 WRITE = "os.pwrite(file, b'asked', 0)"
+PUNCH_HOLE, ZERO_RANGE = 0x03, 0x10
+
+
+def fallocate(mode, offset, length):
+    return f"from ctypes import CDLL, c_long; assert CDLL(None).fallocate(file, {mode}, c_long({offset}), c_long({length})) == 0"
 
 
 def start_before(lab, prelude, change, redirection, content=b"quiet"):
@@ -27,7 +32,7 @@ def start_before(lab, prelude, change, redirection, content=b"quiet"):
 def lose_verdict(office, data, job, answer=lambda: None):
     """A colleague sees the job's change, and answers it while the job's daemon is down."""
     def look():
-        return data.read_bytes(), data.stat().st_mode
+        return data.read_bytes(), data.stat().st_mode, os.listxattr(data)
 
     before = look()
     office.link("--rtt", "2s"), job.tell()
@@ -93,6 +98,33 @@ def test_a_change_succeeds_if_the_file_shows_that_it_was_saved(lab, prelude, red
     office, data, job = start_before(lab, prelude, f"{change}; os.write(file, b'!')", redirection)
     assert lose_verdict(office, data, job).status == 0, job.errors
     assert data.read_bytes() == content
+
+
+@pytest.mark.parametrize("prelude, redirection", [
+    pytest.param(MAPPED_TO_READ, "", id="mapped"),
+    pytest.param("file = 3", "3<>data", id="inherited")])
+@pytest.mark.parametrize("mode, offset, length, content", [
+    pytest.param(0, 0, 7, b"quiet\0\0", id="grow"),
+    pytest.param(PUNCH_HOLE, 1, 2, b"q\0\0et", id="punch"),
+    pytest.param(ZERO_RANGE, 3, 4, b"qui\0\0\0\0", id="zero")])
+def test_a_saved_fallocate_succeeds(lab, prelude, redirection, mode, offset, length, content):
+    office, data, job = start_before(lab, prelude, fallocate(mode, offset, length), redirection)
+    assert lose_verdict(office, data, job).status == 0, job.errors
+    assert data.read_bytes() == content
+
+
+@pytest.mark.parametrize("mode, length", [pytest.param(0, 7, id="grow"), pytest.param(PUNCH_HOLE, 2, id="punch")])
+def test_a_fallocate_that_a_colleague_has_undone_fails(lab, mode, length):
+    office, data, job = start_before(lab, "file = 3", fallocate(mode, 0, length), "3<>data")
+    assert lose_verdict(office, data, job, lambda: data.write_bytes(b"reply")).status == 1
+    assert data.read_bytes() == b"reply"
+
+
+@pytest.mark.parametrize("answer, status", [(b"asked", 0), (b"reply", 1)])
+def test_an_attribute_of_an_inherited_file_is_set_once(lab, answer, status):
+    office, data, job = start_before(lab, "", "os.setxattr(3, 'user.note', b'asked')", "3<>data")
+    assert lose_verdict(office, data, job, lambda: os.setxattr(data, "user.note", answer)).status == status, job.errors
+    assert os.getxattr(data, "user.note") == answer
 
 
 @pytest.mark.parametrize("ending", ["stop", "kill"])

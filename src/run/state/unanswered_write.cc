@@ -21,7 +21,8 @@ long size_once_reached(long file, uint64_t offset, int most_pauses) {
   }
 }
 
-// How far from `offset` the file has those bytes, or zeros if they are null.
+}  // namespace
+
 long count_same(long file, uint64_t offset, const char* bytes, size_t length) {
   char found[kPage];
   for (size_t same = 0;;) {
@@ -35,8 +36,6 @@ long count_same(long file, uint64_t offset, const char* bytes, size_t length) {
     }
   }
 }
-
-}  // namespace
 
 long UnansweredWrite::look_in(long file) const {
   constexpr int kMostPauses = 100;

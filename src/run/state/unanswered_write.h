@@ -12,7 +12,10 @@ namespace ahead::run {
 
 inline constexpr char kOutputInDoubt[] =
     "the client daemon has stopped, and it is not known whether the job's last write to an "
-    "inherited file was saved before somebody changed that file";
+    "inherited file was saved, so it cannot safely be made again";
+
+// How far from `offset` the file has those bytes, or zeros if they are null. Or a negative errno.
+long count_same(long file, uint64_t offset, const char* bytes, size_t length);
 
 struct UnansweredWrite {
   static constexpr long kUnknown = 0, kSaved = 1, kMayBeRepeated = 2;

@@ -21,9 +21,11 @@ class UnansweredChange {
 
  private:
   long look(const std::optional<UnansweredWrite>& write) const;
+  // 1 if the file is as the call would leave it, 0 if not, or a negative errno. Not for a write.
+  long has_result(long file, uint64_t size) const;
 
+  SyscallArgs call_;
   Ino file_;
-  std::optional<uint64_t> new_size_;
   std::optional<Time> earlier_change_time_;
 };
 

@@ -19,6 +19,14 @@ std::string path_of(Ino file) {
 
 bool appends(const Fd& file) { return ::fcntl(file.get(), F_GETFL) & O_APPEND; }
 
+// The lock keeps the cache from being replaced.
+std::optional<Time> cached_change_time(Ino file) {
+  const JobLock lock;
+  const CacheView cache(reinterpret_cast<const void*>(kIndexAddress));
+  Inode inode;
+  return cache.find_inode(file, inode) ? std::optional(inode.ctime) : std::nullopt;
+}
+
 long write_all_at(const Fd& file, std::string_view bytes, long offset) {
   for (size_t done = 0; done < bytes.size();) {
     const long written =
@@ -49,6 +57,7 @@ void await_mount_and_servers(Ino file) {
 
 void ShareOutput::write(std::string_view bytes) {
   while (!bytes.empty()) {
+    earlier_change_time_ = cached_change_time(file_);
     const long result =
         is_on_former_mount(description_.get()) ? write_to_stand_in(bytes) : write_itself(bytes);
     if (result < 0) recover(result);
@@ -71,7 +80,7 @@ long ShareOutput::write_itself(std::string_view& rest) {
   if (written < 0 && may_be_saved && (is_append || claim(rest) < 0)) give_up(written);
   if (written < 0) return written;
   was_cut_short_ = written < std::ssize(rest);
-  unsaved_.push_back({from, offset(), std::string(rest.substr(0, written))});
+  unsaved_.push_back({from, offset(), std::string(rest.substr(0, written)), earlier_change_time_});
   rest.remove_prefix(written);
   return 0;
 }
@@ -89,7 +98,8 @@ long ShareOutput::claim(std::string_view& rest) {
   const long end = sys(SYS_lseek, description_.get(), rest.size(), SEEK_CUR);
   if (end < 0) return end;
   const long start = end - std::ssize(rest);
-  unsaved_.push_back({is_append ? 0 : start, is_append ? 0 : end, std::string(rest)});
+  unsaved_.push_back(
+      {is_append ? 0 : start, is_append ? 0 : end, std::string(rest), earlier_change_time_});
   rest = {};
   return 0;
 }
@@ -102,13 +112,16 @@ long ShareOutput::open_stand_in() {
 }
 
 // Where its place is not known, it can only be looked for: the next daemon sends what it can.
-long ShareOutput::restore(const Written& written, const Fd& file) {
+long ShareOutput::restore(const Written& written, const Fd& file, Time change_time) {
   const long room = written.to - written.from, size = std::ssize(written.bytes);
   if (room == size) {
     const iovec part{const_cast<char*>(written.bytes.data()), written.bytes.size()};
     const UnansweredWrite write{
         .offset = static_cast<uint64_t>(written.from), .parts = {&part, 1}, .is_claimed = true};
-    const long outcome = write.look_in(file.get());
+    // Nobody can put that time back.
+    const long outcome = written.earlier_change_time == change_time
+                             ? UnansweredWrite::kMayBeRepeated
+                             : write.look_in(file.get());
     if (outcome == UnansweredWrite::kUnknown) abandon_job(kOutputInDoubt);
     if (outcome != UnansweredWrite::kMayBeRepeated) return std::min(outcome, 0L);
     return write_all_at(stand_in_, written.bytes, written.from);
@@ -124,7 +137,12 @@ long ShareOutput::restore(const Written& written, const Fd& file) {
 long ShareOutput::restore_all() {
   const Result<Fd> file = open_file(path_of(file_), O_RDONLY);
   long result = file ? open_stand_in() : -file.error().code;
-  for (const Written& written : unsaved_) result = result ?: restore(written, *file);
+  struct statx now {};
+  result = result
+               ?: sys(SYS_statx, file->get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC,
+                      STATX_BASIC_STATS, &now);
+  const Time change_time = to_time(timespec{now.stx_ctime.tv_sec, now.stx_ctime.tv_nsec});
+  for (const Written& written : unsaved_) result = result ?: restore(written, *file, change_time);
   result = result ?: sys(SYS_fsync, stand_in_.get());
   stand_in_ = Fd();
   return result;

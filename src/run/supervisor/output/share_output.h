@@ -6,6 +6,7 @@
 // cannot do its work.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,7 @@ class ShareOutput {
   struct Written {
     long from, to;
     std::string bytes;
+    std::optional<Time> earlier_change_time;  // the file's, at some moment before the write
   };
 
   // These give 0 or a negative errno. The first two take from `rest` what needs no second try.
@@ -36,7 +38,7 @@ class ShareOutput {
   // Takes all of `rest`, and moves the offset past it.
   long claim(std::string_view& rest);
   long open_stand_in();
-  long restore(const Written& written, const Fd& file);
+  long restore(const Written& written, const Fd& file, Time change_time);
   long restore_all();
 
   void recover(long failure);
@@ -44,6 +46,7 @@ class ShareOutput {
   const Fd& description_;
   Fd stand_in_;  // if there is one, it has taken all that is unsaved
   Ino file_;
+  std::optional<Time> earlier_change_time_;  // before the write in hand
   std::vector<Written> unsaved_;
   bool was_cut_short_ = false;  // the last write, which hides the error of its next part
   MountRetries retries_{false};
