@@ -73,7 +73,6 @@ def test_a_survivor_that_has_been_emptied_and_closed_is_kept_as_it_is(lab, case)
     assert bob_reads(lab, "readme teams/chip/plan") == "old\n"
 
 
-@pytest.mark.known_bug("rescue3", controls=("control",))
 @trigger("survivor", "lost")
 def test_a_volume_that_was_renamed_since_the_backup_is_there_once(lab, case):
     """P134, P232. The table, which group 2 has kept, has it under its number."""
@@ -83,6 +82,22 @@ def test_a_volume_that_was_renamed_since_the_backup_is_there_once(lab, case):
     lose_group_1(lab, root)
     restore(lab)
     assert sorted(one["volume"] for one in lab.volumes().values()) == [0, 1, 2]
+    ahead(f"backup {lab.folder} monday", lab.scratch)
+
+
+@pytest.mark.parametrize("commands", [[""], ["--volume /", "--volume kits", "--volume kits/gnu"]], ids=["whole", "one by one"])
+def test_the_volumes_in_a_renamed_one_are_restored_below_its_new_name(lab, commands):
+    """P83, P134."""
+    root = back_up(lab)
+    lab.volume("create", "tools/gnu --mode 755", group=1)
+    root.plain("umask 022; echo old >tools/gnu/make")
+    ahead(f"backup {lab.folder} sunday", lab.scratch)
+    lab.volume("rename", "tools kits")
+    lose_group_1(lab, root)
+    for options in commands:
+        restore(lab, options)
+    assert sorted(one["volume"] for one in lab.volumes().values()) == [0, 1, 2, 3]
+    assert bob_reads(lab, "kits/cc kits/gnu/make teams/chip/plan; ls") == "old\n" * 3 + "kits\nreadme\nteams\n"
     ahead(f"backup {lab.folder} monday", lab.scratch)
 
 
@@ -97,7 +112,6 @@ def test_a_restore_ends_though_a_tree_was_copied_to_a_survivors_root(lab, case):
     ahead(f"backup {lab.folder} monday", lab.scratch)
 
 
-@pytest.mark.known_bug("rescue5", controls=("control",))
 @trigger("volume_first")
 def test_the_root_volume_is_restored_after_the_one_that_was_called_lost(lab, case):
     """P83. `ahead volume list` and recovery.md both name the first command, and call the root volume served."""
@@ -106,3 +120,15 @@ def test_the_root_volume_is_restored_after_the_one_that_was_called_lost(lab, cas
         restore(lab, "--volume tools")
     restore(lab), restore(lab, "--volume /")
     assert bob_reads(lab, "readme tools/cc teams/chip/plan") == "old\n" * 3
+
+
+def test_a_volume_follows_a_root_that_held_nothing_else(lab):
+    """P83. That root is as empty after its restore as before."""
+    root = lab.client("root", user="0:0")
+    lab.volume("create", "tools --mode 755", group=1)
+    root.plain("umask 022; echo old >tools/cc")
+    ahead(f"backup {lab.folder} sunday", lab.scratch)
+    lose_group_1(lab, root)
+    assert "root volume has been lost" in restore(lab, "--volume tools", status=1).errors
+    restore(lab, "--volume /", status=0), restore(lab, "--volume tools", status=0)
+    assert bob_reads(lab, "tools/cc") == "old\n"

@@ -60,6 +60,7 @@ class ShareRestore {
 
   Result<uint64_t> run(const std::vector<BackupVolume>& volumes) {
     has_several_ = volumes.size() > 1;
+    if (!volumes.front().path.empty()) AHEAD_TRY(check_root_is_not_lost(volumes.front()));
     std::vector<std::string> passed_over;
     size_t survivors = 0;
     for (const BackupVolume& volume : volumes) {
@@ -120,6 +121,32 @@ class ShareRestore {
  private:
   VolumeId last_in_backup() const {
     return volume_of(std::ranges::max(backup_.volumes(), {}, &BackupVolume::root).root);
+  }
+
+  // Group 1 has an empty root once it has lost its disks, and a name there would bar its restore.
+  Status check_root_is_not_lost(const BackupVolume& wanted) const {
+    const BackupVolume& top = backup_.volumes().front();
+    if (!top.path.empty()) return {};
+    const auto root = reach_as_administrator(arguments_);
+    AHEAD_TRY(root);
+    if (const Status empty = check_empty(**root); !empty)
+      return empty.error().code == ENOTEMPTY ? Status() : empty;
+    auto all = table();
+    AHEAD_TRY(all);
+    if (!volume_at(*all, wanted.path)) {
+      AHEAD_TRY(await_forgotten_groups(arguments_, **root));
+      AHEAD_TRY(assign(*all, table()));
+    }
+    const auto had_a_name = [](const VolumeEntry& one) {
+      return one.id != VolumeId::root && one.is_attached && !one.is_changing_name;
+    };
+    if (std::ranges::none_of(all->volumes, had_a_name)) return {};
+    const auto is_restored = seems_restored(VolumeId::root, top);
+    AHEAD_TRY(is_restored);
+    if (*is_restored) return {};
+    return Error{ENOENT,
+                 "the root volume has been lost too, and must come first: restore the whole share, "
+                 "or `--volume /`"};
   }
 
   // A shared host's credentials may still name a volume that had been deleted, or that is not
@@ -492,16 +519,33 @@ void sort_by_number(std::vector<BackupVolume>& volumes) {
   std::ranges::stable_sort(volumes, {}, [&](const BackupVolume& one) { return rank[one.path]; });
 }
 
+Status follow_renamings(const Arguments& arguments, BackupChain& backup) {
+  const auto root = reach_as_administrator(arguments);
+  AHEAD_TRY(root);
+  // If a group stays silent, the steps that need it say so.
+  std::ignore = await_forgotten_groups(arguments, **root);
+  const auto table = read_volume_table(arguments, **root);
+  AHEAD_TRY(table);
+  backup.follow_renamings(*table);
+  return {};
+}
+
 }  // namespace
 
 Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
                          const std::vector<Revoke>& revoked) {
+  const bool is_of_one = arguments.has("--volume");
+  const auto names = names_on(is_of_one ? arguments.text("--volume") : "");
+  AHEAD_TRY(names);
+  const std::string path = joined(*names);
+  const bool has_path = std::ranges::count(backup.volumes(), path, &BackupVolume::path) > 0;
+  // A renamed volume's old path asks for a copy of it there.
+  if (is_of_one ? !has_path : has_path && backup.volumes().size() > 1)
+    AHEAD_TRY(follow_renamings(arguments, backup));
   std::vector<BackupVolume> volumes = backup.volumes();
-  if (arguments.has("--volume")) {
-    const auto names = names_on(arguments.text("--volume"));
-    AHEAD_TRY(names);
-    std::erase_if(volumes, [&](const BackupVolume& one) { return one.path != joined(*names); });
-    if (volumes.empty()) return Error{ENOENT, "the backup holds no volume /" + joined(*names)};
+  if (is_of_one) {
+    std::erase_if(volumes, [&](const BackupVolume& one) { return one.path != path; });
+    if (volumes.empty()) return Error{ENOENT, "the backup holds no volume /" + path};
   }
   AHEAD_TRY(backup.verify());
   sort_by_number(volumes);
