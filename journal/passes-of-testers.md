@@ -26,6 +26,10 @@ new testers, all of them models, have found since.
 | The fixes of the loader, inherited files, groups and keys | deb3428a | | | 5 | 2 | 4 |
 | The fixes of folders' locks, mappings and shared hosts | deb3428a | 1 | | 4 | 2 | 7 |
 | The fixes of the tools and the sequencer; a record | deb3428a | | 1 | | 5 | 3 |
+| The core; records | 89dceacf | | | 3 | | 1 |
+| An engineer's day, with restarts and stops | 89dceacf | 1 | | 3 | | |
+| Upgrades, backups, import and export | 89dceacf | 1 | 1 | 1 | | |
+| The fixes of stops, foundings, restarts and copies | 6c9e16e5 to ac25bfa3 | | | 1 | 5 | 4 |
 
 The tester of upgrades also met [a bug of the check itself](bugs/a-check-removed-the-machines-etc.md).
 
@@ -63,9 +67,18 @@ which dies with its daemon, and a job is promised to outlast that.
 | | The same, from f3797b30 | 91704 | 32,695 | 113 | None |
 | | `./dev history --harsh` | 91705 | 48,078 | 200 | audit6, and 2 bystanders, not traced |
 | | The same, with full disks and moves | 91706 | 42,583 | 88 | audit6 |
+| 89dceacf | The recorder, at loads of 90 to 410 | 93102 | 19,348 | 135 | None |
+| | The same | 93103 | 22,586 | 393 | 2 of ledger1 |
+| | The same | 93106 | 13,295 | 154 | None |
+| | The same | 93111 | 4,724 | 466 | 1,520, void: its own faults had left folders shut |
+| | The same | 93112 | 12,354 | 174 | 4 of its harness, a refused write, and one probably of B6 |
+| | `./dev history --harsh` | 93110 | 16,478 | 119 | audit6 twice, and 2 bystanders: rejoin1, and down10 or B13 |
+| | `./dev history`, upgrading from f3797b30 | 7101 | 23,845 | 194 | None |
+| | The same, harsh, from 0.3.0 | 7102 | 22,907 | 186 | A bystander, perhaps of known22 |
+| | The same, from 0.2.0 | 7103 | 23,963 | 187 | 8 jobs that ended at their daemon's restart while the servers were of 0.2.0, 3 access lists that 0.2.0 refused, and a bystander |
 
 Violations were traced by their symptoms. Of the acceptance check's seven promises, six held on 83594aa0. Its storm failed in two runs of four, and in three of four on 00b2a39c, by late bystanders at
-loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run. Three storms of 3,300 processes on 00b2a39c each rolled back exactly the 301 that they should.
+loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run. On 89dceacf, at loads of 90 to 410, six held and the storm failed twice, by late bystanders. Three storms of 3,300 processes on 00b2a39c each rolled back exactly the 301 that they should.
 
 A rolling upgrade from 00b2a39c held under `./dev history`, with seed 9141, 38,304 operations and 264 faults. Three clusters that it had left opened whole, and 15 restores of its backups matched.
 
@@ -73,7 +86,7 @@ Only 81 of the mount's and the jobs' tests ran on Linux 6.1. Five were skipped, 
 
 On 43d23202, 43 tests through NFS passed on that kernel, and 7 failed as expected. Of 108 newer tests of jobs and mounts, 100 passed there and 5 were skipped. One needs Linux 6.9, one ran out of patience, and one got `SIGBUS`.
 
-The last pass, on 43d23202, found 6 bugs in the core, of which 5 came from the fixes, 4 with real tools, and 7 in recovery. Four lose data, two are of security, five give wrong answers, and six crash or hang.
+The pass on 43d23202 found 6 bugs in the core, of which 5 came from the fixes, 4 with real tools, and 7 in recovery. Four lose data, two are of security, five give wrong answers, and six crash or hang.
 A tester of the fixes that followed found one more, last1, which came from them.
 
 Fixes for parts of keep4 and cover3 were written, but came too late for a tester and the whole suite, and were left out.
