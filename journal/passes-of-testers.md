@@ -30,6 +30,7 @@ new testers, all of them models, have found since.
 | An engineer's day, with restarts and stops | 89dceacf | 1 | | 3 | | |
 | Upgrades, backups, import and export | 89dceacf | 1 | 1 | 1 | | |
 | The fixes of stops, foundings, restarts and copies | 6c9e16e5 to ac25bfa3 | | | 1 | 5 | 4 |
+| The fixes of restores and inherited files | b5b70641 | | | 3 | 1 | 1 |
 
 The tester of upgrades also met [a bug of the check itself](bugs/a-check-removed-the-machines-etc.md).
 

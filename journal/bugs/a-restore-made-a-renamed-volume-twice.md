@@ -8,11 +8,7 @@ at its old path, with old files and rights. A renamed volume of group 1 stayed l
 
 **Cause.** Read in the code: `ShareRestore::find_or_create` goes by the path alone, though the table has the number.
 
-**Fix.** `BackupChain::follow_renamings` gives each of the backup's volumes, and those below it, the path that its number has in the table, if that entry
-has been through a renaming and lies in the same folder. A whole restore does that first, and so does `--volume` with a path that the backup lacks.
+**Fix.** None yet: it is open. 7ce8850e gave each of the backup's volumes the path that its number has in the table. That passed, but [took strangers for the backup's volumes](a-restore-takes-another-renamed-volume-for-the-backups.md), and was undone.
+What is left to try is to follow only a volume that is lost, has the backup's share id, or is in this restore's marker.
 
-**Cost.** A whole restore waits once more, for up to `--patience`, for a group that is down and has not given the table back.
-
-**What is left.** A volume is not followed to a path that another has in the backup, since that one might then have no place.
-
-**Test.** `test_a_volume_that_was_renamed_since_the_backup_is_there_once` in `test_restores_beside_survivors.py`, and the one after it.
+**Test.** `test_a_volume_that_was_renamed_since_the_backup_is_there_once` in `test_restores_beside_survivors.py`.

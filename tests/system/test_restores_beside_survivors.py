@@ -73,6 +73,7 @@ def test_a_survivor_that_has_been_emptied_and_closed_is_kept_as_it_is(lab, case)
     assert bob_reads(lab, "readme teams/chip/plan") == "old\n"
 
 
+@pytest.mark.known_bug("rescue3", controls=("control",))
 @trigger("survivor", "lost")
 def test_a_volume_that_was_renamed_since_the_backup_is_there_once(lab, case):
     """P134, P232. The table, which group 2 has kept, has it under its number."""
@@ -82,22 +83,6 @@ def test_a_volume_that_was_renamed_since_the_backup_is_there_once(lab, case):
     lose_group_1(lab, root)
     restore(lab)
     assert sorted(one["volume"] for one in lab.volumes().values()) == [0, 1, 2]
-    ahead(f"backup {lab.folder} monday", lab.scratch)
-
-
-@pytest.mark.parametrize("commands", [[""], ["--volume /", "--volume kits", "--volume kits/gnu"]], ids=["whole", "one by one"])
-def test_the_volumes_in_a_renamed_one_are_restored_below_its_new_name(lab, commands):
-    """P83, P134."""
-    root = back_up(lab)
-    lab.volume("create", "tools/gnu --mode 755", group=1)
-    root.plain("umask 022; echo old >tools/gnu/make")
-    ahead(f"backup {lab.folder} sunday", lab.scratch)
-    lab.volume("rename", "tools kits")
-    lose_group_1(lab, root)
-    for options in commands:
-        restore(lab, options)
-    assert sorted(one["volume"] for one in lab.volumes().values()) == [0, 1, 2, 3]
-    assert bob_reads(lab, "kits/cc kits/gnu/make teams/chip/plan; ls") == "old\n" * 3 + "kits\nreadme\nteams\n"
     ahead(f"backup {lab.folder} monday", lab.scratch)
 
 

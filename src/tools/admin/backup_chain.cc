@@ -48,24 +48,6 @@ Result<BackupChain> BackupChain::open(const std::string& path) {
   }
 }
 
-void BackupChain::follow_renamings(const VolumeTable& table) {
-  const auto folder_of = [](const std::string& path) {
-    return path.substr(0, path.rfind('/') + 1);
-  };
-  for (const BackupVolume& volume : volumes_) {
-    const VolumeEntry* const now = table.find(volume_of(volume.root));
-    // A renaming leaves a volume in its folder. One path cannot take two volumes.
-    if (!now || !now->is_attached || now->namings == 0 || volume.path.empty() ||
-        folder_of(now->path) != folder_of(volume.path) ||
-        std::ranges::count(volumes_, now->path, &BackupVolume::path) > 0)
-      continue;
-    const std::string old = volume.path;
-    for (BackupVolume& one : volumes_) {
-      if ((one.path + "/").starts_with(old + "/")) one.path.replace(0, old.size(), now->path);
-    }
-  }
-}
-
 Status BackupChain::read_tree(const Take& take) const {
   if (!merged_) {
     bool has_difference = false;

@@ -33,8 +33,6 @@ class BackupChain {
   // Fails if a folder has fewer names than it counts, as when a server could not read them all. The
   // rest of such a backup can be restored.
   Status check_listings() const;
-  // Gives each of volumes() the name that its number has in that table, if it was renamed there.
-  void follow_renamings(const VolumeTable& table);
   uint64_t names() const { return names_; }
   uint64_t content_bytes() const { return content_bytes_; }
 

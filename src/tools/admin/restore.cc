@@ -519,33 +519,16 @@ void sort_by_number(std::vector<BackupVolume>& volumes) {
   std::ranges::stable_sort(volumes, {}, [&](const BackupVolume& one) { return rank[one.path]; });
 }
 
-Status follow_renamings(const Arguments& arguments, BackupChain& backup) {
-  const auto root = reach_as_administrator(arguments);
-  AHEAD_TRY(root);
-  // If a group stays silent, the steps that need it say so.
-  std::ignore = await_forgotten_groups(arguments, **root);
-  const auto table = read_volume_table(arguments, **root);
-  AHEAD_TRY(table);
-  backup.follow_renamings(*table);
-  return {};
-}
-
 }  // namespace
 
 Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
                          const std::vector<Revoke>& revoked) {
-  const bool is_of_one = arguments.has("--volume");
-  const auto names = names_on(is_of_one ? arguments.text("--volume") : "");
-  AHEAD_TRY(names);
-  const std::string path = joined(*names);
-  const bool has_path = std::ranges::count(backup.volumes(), path, &BackupVolume::path) > 0;
-  // A renamed volume's old path asks for a copy of it there.
-  if (is_of_one ? !has_path : has_path && backup.volumes().size() > 1)
-    AHEAD_TRY(follow_renamings(arguments, backup));
   std::vector<BackupVolume> volumes = backup.volumes();
-  if (is_of_one) {
-    std::erase_if(volumes, [&](const BackupVolume& one) { return one.path != path; });
-    if (volumes.empty()) return Error{ENOENT, "the backup holds no volume /" + path};
+  if (arguments.has("--volume")) {
+    const auto names = names_on(arguments.text("--volume"));
+    AHEAD_TRY(names);
+    std::erase_if(volumes, [&](const BackupVolume& one) { return one.path != joined(*names); });
+    if (volumes.empty()) return Error{ENOENT, "the backup holds no volume /" + joined(*names)};
   }
   AHEAD_TRY(backup.verify());
   sort_by_number(volumes);

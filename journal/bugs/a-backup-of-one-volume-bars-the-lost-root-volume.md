@@ -1,0 +1,12 @@
+# Restoring a backup of one volume bars the lost root volume (open)
+
+Bug: closing2
+Found by: a tester of the fix for [a barred root volume](restoring-a-lost-volume-first-barred-the-root-volume.md)
+
+**How it showed.** Each volume had a backup of its own, and group 1 lost its disks. Once another volume was restored, the root volume's restore said that the share was not empty.
+
+**Cause.** Read in the code: `ShareRestore::check_root_is_not_lost` checks nothing if the backup lacks the root volume.
+
+**Fix.** None yet: it is open.
+
+**Test.** `test_restores_from_backups_of_one_volume.py`.
