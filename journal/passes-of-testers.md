@@ -31,6 +31,7 @@ new testers, all of them models, have found since.
 | Upgrades, backups, import and export | 89dceacf | 1 | 1 | 1 | | |
 | The fixes of stops, foundings, restarts and copies | 6c9e16e5 to ac25bfa3 | | | 1 | 5 | 4 |
 | The fixes of restores and inherited files | b5b70641 | | | 3 | 1 | 1 |
+| Records, on the last code | 1f8f9fdf | | | | 1 | |
 
 The tester of upgrades also met [a bug of the check itself](bugs/a-check-removed-the-machines-etc.md).
 
@@ -77,6 +78,11 @@ which dies with its daemon, and a job is promised to outlast that.
 | | `./dev history`, upgrading from f3797b30 | 7101 | 23,845 | 194 | None |
 | | The same, harsh, from 0.3.0 | 7102 | 22,907 | 186 | A bystander, perhaps of known22 |
 | | The same, from 0.2.0 | 7103 | 23,963 | 187 | 8 jobs that ended at their daemon's restart while the servers were of 0.2.0, 3 access lists that 0.2.0 refused, and a bystander |
+| 1f8f9fdf | The recorder, eight minutes | 94101 | 54,640 | 371 | 3, which its tester put down to kills for a lost lock |
+| | The same | 94102 | 57,891 | 365 | 1 of that kind |
+| | `./dev history` | 94103 | 60,703 | 321 | A bystander, whose guess the fault `old_cache` had made wrong |
+| | The same, harsh | 94104 | 55,117 | 281 | A bystander, like final1 |
+| | The same, with full disks and moves | 91705 | 52,743 | 136 | None |
 
 Violations were traced by their symptoms. Of the acceptance check's seven promises, six held on 83594aa0. Its storm failed in two runs of four, and in three of four on 00b2a39c, by late bystanders at
 loads of 110 to 370. On 7a3c3b1a and a quiet machine, all seven held in one run. On 89dceacf, at loads of 90 to 410, six held and the storm failed twice, by late bystanders. Three storms of 3,300 processes on 00b2a39c each rolled back exactly the 301 that they should.

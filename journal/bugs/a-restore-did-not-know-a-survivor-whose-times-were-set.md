@@ -14,3 +14,6 @@ marker, for a later run. The time of access is still used for a survivor that so
 **Cost.** A few more requests for each volume that the table has.
 
 **Test.** `test_a_restore_ends_though_a_tree_was_copied_to_a_survivors_root` in `test_restores_beside_survivors.py`.
+
+Looking for survivors first cost a resumed restore several connections for each volume that it had finished. The test that kills a restore after every message then took 62 s, against 31 s on f3797b30,
+and ran out of time on a busy machine. A volume that this restore has begun is now not asked, which gives 48 s.

@@ -290,10 +290,12 @@ class ShareRestore {
 
   // A new one goes on the group of the same number, if this cluster has one. It is closed to users.
   Result<VolumeId> find_or_create(const BackupVolume& volume) {
-    const auto before = table();
+    const auto root = reach_as_administrator(arguments_);
+    AHEAD_TRY(root);
+    const auto before = read_volume_table(arguments_, **root);
     AHEAD_TRY(before);
     if (const auto found = volume_at(*before, volume.path)) {
-      AHEAD_TRY(note_if_survivor(found->id, volume));
+      AHEAD_TRY(note_if_survivor(**root, found->id, volume));
       AHEAD_TRY(mend_volume(arguments_, *found));
       return found->id;
     }
@@ -380,16 +382,17 @@ class ShareRestore {
   }
 
   // It has the id of the backup's share only until it is mended.
-  Status note_if_survivor(VolumeId id, const BackupVolume& volume) const {
+  Status note_if_survivor(client::DirectLink& root, VolumeId id, const BackupVolume& volume) const {
     if (!has_several_ || id == VolumeId::root || id != volume_of(volume.root)) return {};
     const auto head = backup_.newest().first_piece();
     AHEAD_TRY(head);
-    const auto root = reach_as_administrator(arguments_);
-    AHEAD_TRY(root);
-    const auto marker = find_marker(**root);
+    const auto marker = find_marker(root);
     AHEAD_TRY(marker);
-    if (*marker == Ino::none || (*root)->welcome().cluster == head->cluster) return {};
-    offer_table(arguments_, **root, id);  // as in mend_volume()
+    if (*marker == Ino::none || root.welcome().cluster == head->cluster) return {};
+    const auto begun = look_up(root, *marker, record_of(id, volume));
+    AHEAD_TRY(begun);
+    if (begun->ino != Ino::none) return {};
+    offer_table(arguments_, root, id);  // as in mend_volume()
     const auto link = reach_as_administrator(arguments_, id);
     AHEAD_TRY(link);
     const auto& own = (*link)->welcome();
@@ -397,7 +400,7 @@ class ShareRestore {
       return {};
     const auto is_half_restored = has_unfinished_restore(**link, own.root.ino);
     AHEAD_TRY(is_half_restored);
-    return set_record(**root, *marker, record_of_survival(id), !*is_half_restored);
+    return set_record(root, *marker, record_of_survival(id), !*is_half_restored);
   }
 
   Result<bool> is_noted_survivor(VolumeId id) const {

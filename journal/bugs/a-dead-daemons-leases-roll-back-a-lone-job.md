@@ -1,0 +1,15 @@
+# A dead daemon's leases roll back a job that is alone
+
+Bug: final1 (open)
+Found by: the last check of the record against the promises
+
+**How it showed.** The check of histories (harsh, seed 94104) found a bystander rolled back after a kill of its daemon, because its own files were
+"changed by" its own user. Alone, a process that edits a file in a leased folder and looks at its time goes back if the daemon is killed before
+that is saved. With no leases it does not, nor if the daemon is only paused. Its answers are right.
+
+**Cause.** It fits the second row of [rejoin1's table](a-new-daemon-or-sequencer-rolls-back-a-lone-job.md), which had no test: the sequencer must assume
+that any program of the dead client read under its leases until they ran out, and so restamps the edit.
+
+**Fix.** None yet. The new daemon would have to report the dead one's uses of its leases.
+
+**Test.** `tests/system/test_leases_of_a_dead_daemon.py`. It passes by chance if the job stands still until the last term has ended.
