@@ -27,7 +27,8 @@ def test_control_z_suspends_the_script_around_it(lab, launcher):
     (lab.scratch / "wrapper").write_text(WRAPPER)
     (lab.scratch / "script").write_text(f"{launcher} {PYTHON} ~/wrapper; echo after")
     with at_a_prompt(lab, lab.client("office", "20ms")) as terminal:
-        terminal.type("sh ~/script\n", "ready"), terminal.type(CONTROL_Z, "Stopped")
+        terminal.type("sh ~/script\n", "ready"), terminal.type(CONTROL_Z)
+        assert terminal.shows("Stopped", 4)
 
 
 @WITHOUT_SHELL
@@ -36,7 +37,9 @@ def test_its_shell_hears_of_a_stop_in_the_background(lab, launcher):
     (lab.scratch / "wrapper").write_text(WRAPPER)
     with at_a_prompt(lab, lab.client("office", "20ms")) as terminal:
         terminal.type(f"set -b; {launcher} {PYTHON} ~/wrapper &\n", "ready")
-        terminal.type("kill -TSTP %1\n", "Stopped"), terminal.type("bg\n", "continued")
+        terminal.type("kill -TSTP %1\n")
+        assert terminal.shows("Stopped", 4)
+        terminal.type("bg\n", "continued")
 
 
 @WITHOUT_SHELL

@@ -91,13 +91,12 @@ def test_jobs_that_claim_an_earlier_daemon_cannot_leave_folders_to_recover_witho
 
 
 @needs_root
-@pytest.mark.lab(seconds=600)
 @pytest.mark.parametrize("flags", [pytest.param(1 << 20, id="unfinished"), pytest.param(0, id="control")])
 def test_parts_of_long_writes_do_not_fill_the_daemons_memory(host, flags):  # noqa: F811
     """One write stays unfinished, while refused batches name ever more files."""
     ino = Login(host, EVE).plain("touch file; stat -c %i file").output.strip()
     before = most_megabytes(host)
-    start_odd_job(host, f"write_parts {ino} {flags}").finish(timeout=500)  # it gives each of its 51 batches a minute
+    odd_job(host, f"write_parts {ino} {flags}")
     assert most_megabytes(host) - before < 512
 
 
