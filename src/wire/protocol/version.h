@@ -17,7 +17,7 @@ inline constexpr FormatVersion kFirstNegotiatedVersion = 6;
 
 // This program works with peers, clients and stores of any version between these two.
 inline constexpr FormatVersion kOldestVersion = 6;
-inline constexpr FormatVersion kNewestVersion = 12;
+inline constexpr FormatVersion kNewestVersion = 13;
 
 // From this one on, a write that takes several batches keeps other writers out, and the servers
 // remember where appends ended.
