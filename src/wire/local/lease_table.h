@@ -82,6 +82,10 @@ struct LeaseTable {
   // follow a step of the share's clock at the same moment.
   std::atomic<Time> clock_offset;
   std::atomic<bool> has_stopped;  // set before the daemon unmounts
+  // The daemon has stopped in good order: every write that the mount took from this user is saved,
+  // and no request that it failed with ENOTCONN, or left unanswered, has had any effect. It is set
+  // before `has_stopped`, and counts only from then on.
+  std::atomic<bool> has_saved_all;
   // The files to which the mount has taken writes that the cache does not show yet.
   FileFilter<256> unsaved;
   alignas(64) Entry entries[kLeaseSlots];
