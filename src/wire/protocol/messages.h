@@ -99,9 +99,15 @@ struct Pong {
   bool will_tell = false;  // it grants the Ping's `wants_news`, and so need not be polled
   Time held = 0;           // in that second answer: how long ago the Ping came
   bool is_full = false;    // as in a Judgement
+  // From the sequencer, once this connection has been welcomed: what its Welcome::version would be
+  // now. It rises when the last server has been upgraded.
+  FormatVersion version = 0;
+  // From the sequencer: "host:port" of every server of its group, which may have been replaced.
+  std::vector<std::string> members;
 
   AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
-  AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control, retired_servers, will_tell, held, is_full)
+  AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control, retired_servers, will_tell, held, is_full,
+                     version, members)
 };
 
 // Each Batch gets one Judgement, in its stream's order. Whenever it sends a batch, for the first
