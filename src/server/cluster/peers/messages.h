@@ -6,7 +6,7 @@
 
 #include "server/cluster/peers/membership.h"
 #include "server/log/log.h"
-#include "wire/protocol/lineage.h"
+#include "wire/protocol/cuts.h"
 #include "wire/protocol/volumes.h"
 
 namespace ahead::server::cluster {
@@ -275,9 +275,44 @@ struct AskGhost {
   AHEAD_ADDED_FIELDS(child)
 };
 
-using PeerRequest = std::variant<AskReport, PutBlob, GetBlob, GetChunk, LendSnapshot, ReadSnapshot,
-                                 ReturnSnapshot, AddServer, RemoveServer, AskHead, ExchangeTables,
-                                 AskVolumes, FreezeVolume, GetEntries, ManageVolume, AskGhost>;
+// The next three go to a control address with no name, from kCutVersion on. See volumes/cutter.h.
+
+// The server takes a cut of these volumes, whichever groups they are on. It may take some seconds.
+struct TakeCut {
+  using Answer = Cut;
+  std::vector<VolumeId> volumes;
+  // Otherwise it takes no snapshot unless every volume has paused, and all get an error.
+  bool accepts_gaps = false;
+  SnapshotsAtCut snapshots;
+
+  AHEAD_FIELDS(volumes, accepts_gaps, snapshots)
+};
+
+// Pauses the server's sequencers of these volumes. It answers once all have, or after `within`.
+struct PauseVolumes {
+  using Answer = std::vector<VolumeAtCut>;  // without points; one that is left out has not paused
+  PauseId pause{};
+  std::vector<VolumeId> volumes;
+  Time within = 0;
+
+  AHEAD_FIELDS(pause, volumes, within)
+};
+
+// Lets them go on. The answer is about `in_cut` only, and comes once their points are saved.
+struct ReleaseVolumes {
+  using Answer = std::vector<VolumeAtCut>;
+  PauseId pause{};
+  std::vector<VolumeId> in_cut;  // the caller had heard that these were paused
+  std::vector<VolumeId> others;
+  SnapshotsAtCut snapshots;
+
+  AHEAD_FIELDS(pause, in_cut, others, snapshots)
+};
+
+using PeerRequest =
+    std::variant<AskReport, PutBlob, GetBlob, GetChunk, LendSnapshot, ReadSnapshot, ReturnSnapshot,
+                 AddServer, RemoveServer, AskHead, ExchangeTables, AskVolumes, FreezeVolume,
+                 GetEntries, ManageVolume, AskGhost, TakeCut, PauseVolumes, ReleaseVolumes>;
 
 struct PeerCall {
   FormatVersion version = kNewestVersion;  // the caller's
