@@ -16,6 +16,7 @@ class Terminal:
             os.chdir(cwd)
             os.execve(command[0], command, {"PATH": os.environ["PATH"], "TERM": "dumb", **environment})
         self.unread = self.transcript = ""
+        self.has_suspended = False
 
     def type(self, keys, expected=None):
         os.write(self.master, keys.encode())
@@ -48,14 +49,21 @@ class Terminal:
         """The process group, on that session's terminal."""
         return int(proc_file(self.session(), "stat").rpartition(")")[2].split()[5])
 
+    def members(self):
+        """Of the foreground group."""
+        group = str(self.foreground())
+        return [pid for pid in filter(str.isdigit, os.listdir("/proc")) if stat_of(pid, pid)[2:3] == [group]]
+
     def suspend(self, prompt):
         """A shell waits only for its children to stop. A grandchild that has had no core yet would still read the next key."""
-        group = str(self.foreground())
-        members = [pid for pid in filter(str.isdigit, os.listdir("/proc")) if stat_of(pid, pid)[2:3] == [group]]
+        members, self.has_suspended = self.members(), True
         self.type(CONTROL_Z, prompt)
         eventually(lambda: not any(map(has_busy_thread, members)))
 
     def resume(self):
+        """A shell hands over the terminal before it sends SIGCONT, which would discard a Ctrl-Z that was typed in between."""
         shell = self.foreground()
         self.type("fg\n")
         eventually(lambda: self.foreground() != shell)
+        if self.has_suspended:
+            eventually(lambda: not any(stat_of(pid, pid)[:1] == ["T"] for pid in self.members()))

@@ -150,7 +150,8 @@ def test_a_terminal_controls_a_plain_program(lab):
     client.plain("""echo "set prompt='ready> '" >.tcshrc""")
     terminal = Terminal([str(BIN / "ahead"), "shell", "tcsh"], client.mount, {"SHELL": "/bin/sh", "HOME": str(client.mount)})
     terminal.expect("ready> ")
-    terminal.type("strace -o /dev/null sed -u 's/.*/<&>/' /dev/tty\n")
+    begin = "echo nugeb | rev; exec"  # tcsh and script may take or flush what is typed before the program runs
+    terminal.type(f"""strace -o /dev/null sh -c '{begin} sed -u "s/.*/<&>/" /dev/tty'\n""", "begun")
     terminal.type("one\n", "<one>")
     terminal.suspend("ready> ")
     terminal.resume()
@@ -166,10 +167,10 @@ def test_a_terminal_controls_a_plain_program(lab):
     terminal.type("quit\n", "ready> ")
 
     # In a session of the job's own making, as its leader and as a member.
-    terminal.type("script -qc 'exec strace -o /dev/null rev /dev/tty' /dev/null\n")
+    terminal.type(f"""script -qc 'exec strace -o /dev/null sh -c "{begin} rev /dev/tty"' /dev/null\n""", "begun")
     terminal.type("redael\n", "leader")
     terminal.type(CONTROL_C, "ready> ")
-    terminal.type("script -qc 'strace -o /dev/null rev; true' /dev/null\n")
+    terminal.type(f"""script -qc 'strace -o /dev/null sh -c "{begin} rev"; true' /dev/null\n""", "begun")
     terminal.type("rebmem\n", "member")
     terminal.type(CONTROL_C, "ready> ")
     terminal.type("exit\n")

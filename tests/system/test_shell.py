@@ -22,7 +22,7 @@ def test_job_control(lab, shell, chaos):
     command("cat numbers | sort -n | tail -1", "4200")
     terminal.type("cat numbers - | sed -un '4200,9999s/.*/<&>/p'\n", "<4200>")
     terminal.type("one\n", "<one>")
-    terminal.type(CONTROL_Z, "ready> ")
+    terminal.suspend("ready> ")
     command("jobs", "sed -un")
     terminal.resume()
     terminal.type("two\n", "<two>")
@@ -33,7 +33,7 @@ def test_job_control(lab, shell, chaos):
     busy = "perl -Mthreads -e '$| = 1; async { open F, q(>>log) while 1 } for 1 .. 3; print 6 * 7, qq(\\n); sleep'"
     for _ in range(3):
         terminal.type(busy + "\n", "42\r")
-        terminal.type(CONTROL_Z, "ready> ")
+        terminal.suspend("ready> ")
         terminal.resume()
         terminal.type(CONTROL_C, "ready> ")
 
@@ -54,7 +54,7 @@ def test_job_control_in_a_session_that_the_job_has_made(lab, chaos):
     terminal = Terminal([str(BIN / "ahead"), "run", "--chaos", chaos, "script", "-qc", "PS1='ready> ' bash --norc -b", "/dev/null"],
                         client.mount, {"HISTFILE": "/dev/null"})
     terminal.expect("ready> ")
-    terminal.type("sed -u 's/.*/<&>/'\n")
+    terminal.type("""sh -c 'echo nugeb | rev; exec sed -u "s/.*/<&>/"'\n""", "begun")
     terminal.type("one\n", "<one>")
     terminal.type(CONTROL_Z, "Stopped")
     terminal.type("echo status $?\n", "status 148")
