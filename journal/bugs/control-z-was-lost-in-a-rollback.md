@@ -22,7 +22,7 @@ One that had had no core took the `SIGTSTP`, was stopped by the rollback, and pu
 **Wrong guess.** That tcsh mattered. bash lost as many.
 
 **Not fixed.** By the code, an outsider's `SIGCONT` that comes in the middle of a stopped process's rollback leaves it stopped. A shell in the job cannot send one then.
-And a clone can still be stopped between that look and its next call, after which its command needs a second `fg`.
+A clone [no longer takes the signal](../copies-of-group-signals.md), so its race has gone.
 
 **Cost.** A rollback that meets a stop waits for the process's threads to halt before it kills them.
 

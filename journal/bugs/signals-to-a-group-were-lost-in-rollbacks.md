@@ -6,14 +6,14 @@ Found by: a tester of the fixes to a job's output, signals and times
 **How it showed.** Of 2,000 real-time signals to the process group of a job that was often rolled back, 7 to 25 never arrived. All did if
 they were sent to `ahead run` alone.
 
-**Cause.** From reading the code: probably one that comes while the old process is ending reaches only its checkpoint, where `drop_copy()`
-in `kernel/signal_log.cc` takes it for the copy of a logged one. The supervisor sends none, since the group has had it.
+**Cause.** A resumed checkpoint drops one pending signal for each that the rollback delivers again, taking it for its own copy. It has no copy of those that were pending when it was
+forked. So it dropped signals that had come after the old process had left the group, and that nobody else had.
 
-**Fix.** None yet. Drop only the copies of signals that were sent after the checkpoint was made. Those that were pending then have none, and the
-kernel does not say how many they were.
+**Fix.** A process that has had a real-time signal by `kill`, or has one pending, takes no more checkpoints: [the design](../copies-of-group-signals.md).
 
-**Tried and failed.** A process with an outsider's real-time signal pending waited instead of being cloned, and a clone expired if one came during its fork. The test then failed in nine runs
-of nine, and the three that were examined had not ended after 100 s. Probably a program that waits falls behind the burst and so waits for good, while each attempt at a checkpoint goes through
-every pending signal. So the cause is still unconfirmed.
+**Tried and failed.** Refusing a checkpoint only while such a signal was pending. Three runs had not ended after 100 s, probably since each attempt at a checkpoint went through every pending signal.
+
+**Cost.** Such a process waits at each guess from then on. `sigqueue` and timers cannot reach a group, and cost nothing.
 
 **Test.** `test_real_time_signals_to_a_jobs_group_all_arrive_through_rollbacks`.
+It used to read each of its 100 contended headers 20 times. With the wait it passed so, but took 81 s of the 100 allowed. It now reads each once, takes 10 s, and failed 4 runs of 5 without the fix.

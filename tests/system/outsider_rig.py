@@ -1,4 +1,5 @@
 """What the tests of jobs that outsiders watch share."""
+import ctypes
 import subprocess
 import threading
 import time
@@ -50,3 +51,8 @@ def is_at_gate(thread):
 
 def python(text):
     return f"{PYTHON} -uc '{text}'"
+
+
+def sigqueue(pid, number):
+    """A process that has had a real-time signal by kill() takes no more checkpoints. After this it still runs ahead."""
+    assert ctypes.CDLL(None).sigqueue(pid, number, None) == 0

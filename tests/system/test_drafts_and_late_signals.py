@@ -118,7 +118,6 @@ def test_a_warning_that_is_ignored_by_default_reaches_its_handler(lab, name):
     assert job.finish(None).status == 7
 
 
-@pytest.mark.known_bug("reout8", controls=("control",), race=True)
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("send", [os.killpg, os.kill], ids=["to the group", "control"])
 def test_real_time_signals_to_a_jobs_group_all_arrive_through_rollbacks(lab, send):
@@ -129,7 +128,7 @@ def test_real_time_signals_to_a_jobs_group_all_arrive_through_rollbacks(lab, sen
     program = script_file(lab, """import signal
 signal.pthread_sigmask(signal.SIG_BLOCK, [40, 41]), print("ready", flush=True)
 count = 0
-while signal.sigwait([40, 41]) == 40: open(f"header{count // 20 % 100}").read(); count += 1
+while signal.sigwait([40, 41]) == 40: count % 20 or open(f"header{count // 20}").read(); count += 1
 print(count)""")
     with started(office, AHEAD, "run", "--", *PYTHON.split(), program) as job:
         job.stdout.readline()

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from harness import PYTHON, Job, eventually, local
 from harness.stale import OLD, PAUSE, Stale, await_rest
-from outsider_rig import python
+from outsider_rig import python, sigqueue
 from process_rig import FAULTLESS, check_against_local_disk
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -220,7 +220,7 @@ while not signal.sigpending(): pass
 os.path.exists("absent"), os.execl(sys.executable, "python3", "{lab.scratch}/next.py")"""), "--chaos", "50", stdin=subprocess.PIPE)
     pid = int(job.read_line())
     if sender == "outsider":
-        os.kill(pid, 64)
+        sigqueue(pid, 64)
     job.tell()
     assert job.finish(timeout=100).output == "set()\n[True, False]\n"
 
@@ -361,7 +361,7 @@ def test_threads_that_go_back_again_and_again_get_each_signal_once(lab):
     job = lab.client("client", "10ms").start(f"exec {lab.scratch}/program {lab.scratch}/stop 400", "--chaos", "20")
     pid = int(job.read_line())
     for _ in range(400):
-        os.kill(pid, 62)
+        sigqueue(pid, 62)
         time.sleep(0.02)
     (lab.scratch / "stop").touch()
     assert job.finish(timeout=60).output == "400\n"
@@ -374,7 +374,7 @@ def test_threads_that_go_back_get_each_signal_of_a_burst_once(lab, gap):
     job = lab.client("client", "4ms").start(f"exec {lab.scratch}/program {lab.scratch}/stop 1500", "--chaos", "20")
     pid = int(job.read_line())
     for _ in range(1500):
-        os.kill(pid, 62)
+        sigqueue(pid, 62)
         time.sleep(gap)
     (lab.scratch / "stop").touch()
     assert job.finish(timeout=60).output == "1500\n"
@@ -410,9 +410,9 @@ print(len(heard), sum(bool(signal.sigtimedwait([64], 5)) for _ in range(32)))"""
 
 
 def test_more_held_signals_than_the_log_has_room_for_come_once_if_a_wrong_guess_unblocks_them(lab):
-    stale = Stale(lab, "exec " + python(f"""import os, signal, time
+    stale = Stale(lab, "exec " + python(f"""import ctypes, os, signal, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [64]), signal.signal(64, lambda *_: 0)
-os.fork() or ([os.kill(os.getppid(), 64) for _ in range(100)], os._exit(0))
+os.fork() or ([ctypes.CDLL(None).sigqueue(os.getppid(), 64, None) for _ in range(100)], os._exit(0))
 os.wait(), print("ready"), input()
 if "{OLD}" in open("header").read(): signal.pthread_sigmask(signal.SIG_UNBLOCK, [64]), time.sleep(600)
 print(sum(1 for _ in iter(lambda: signal.sigtimedwait([64], 0.5), None)))"""))
@@ -422,9 +422,9 @@ print(sum(1 for _ in iter(lambda: signal.sigtimedwait([64], 0.5), None)))"""))
 @pytest.mark.parametrize("number", [41, 63])
 @pytest.mark.parametrize("then", ["signal.sigwait([41])", "time.sleep(600)"])
 def test_signals_that_find_the_log_full_outlast_a_rollback(lab, number, then):
-    stale = Stale(lab, "exec " + python(f"""import os, signal, time
+    stale = Stale(lab, "exec " + python(f"""import ctypes, os, signal, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [41, 63, 64])
-os.fork() or ([os.kill(os.getppid(), 64) for _ in range(100)], os._exit(0))
+os.fork() or ([ctypes.CDLL(None).sigqueue(os.getppid(), 64, None) for _ in range(100)], os._exit(0))
 os.wait(), open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
 if "{OLD}" in open("header").read():
     while True: {then}

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from harness import PYTHON, Job, local
 from harness.stale import OLD, PAUSE, Stale, await_rest, proc_file, processes
-from outsider_rig import python
+from outsider_rig import python, sigqueue
 from process_rig import PROGRAMS
 
 CASES = {
@@ -211,9 +211,9 @@ def test_no_signal_is_lost_though_a_crowd_of_threads_has_them_in_hand_at_a_rollb
     pid = int(job.read_line())
     for _ in range(20):
         for _ in range(100):
-            os.kill(pid, 62)
+            sigqueue(pid, 62)
         time.sleep(0.1)
-    os.kill(pid, 61)
+    sigqueue(pid, 61)
     assert job.finish(timeout=30).output == "2000\n"
 
 

@@ -2,11 +2,12 @@
 import contextlib
 import ctypes
 import os
+import re
 import signal
 
 import pytest
 from guess_rig import GUESSES, after_a_guess, guessing_python
-from harness import eventually
+from harness import Job, eventually
 from harness.stale import await_rest, proc_file, processes, stat_of
 
 PTRACE_SEIZE = 0x4206
@@ -78,3 +79,27 @@ worker = fork(work)
 os.waitpid(worker, os.WUNTRACED), os.mkdir("later")
 os.kill(worker, signal.SIGCONT), os.kill(worker, signal.SIGUSR1), wait(worker)""")
     assert after_a_guess(lab, program, guess, meanwhile=stop_twice).output == "False\n"
+
+
+@GUESSES
+def test_a_sigcont_discards_a_stop_however_slow_the_checkpoint_is_to_look_at_it(lab, guess):
+    """P25. strace holds the checkpoint up if it sends itself the signal again. kill() is no key, and cancels no guess."""
+    def stop_and_continue(job):
+        worker, trace = eventually(lambda: named(job, "worker")), lab.scratch / "trace"
+        clones = [pid for pid in processes(job) if proc_file(pid, "comm") == "ahead-parked\n" and os.getpgid(pid) == worker]
+        hold_up = "-e inject=rt_sigqueueinfo:delay_enter=100s"
+        tracer = lab.adopt(Job(f"exec strace -o {trace} {hold_up} -p {max(clones)} 2>&1", lab.scratch))
+        assert "attached" in tracer.read_line()
+        os.killpg(worker, signal.SIGTSTP)
+        eventually(lambda: re.search("rt_sigqueueinfo|send", trace.read_text()))
+        os.killpg(worker, signal.SIGCONT), tracer.process.kill(), tracer.process.wait()
+        await_rest(job), os.killpg(worker, signal.SIGINT), await_rest(job)
+
+    program = guessing_python(lab, """def work():
+    os.setpgid(0, 0), signal.signal(signal.SIGTSTP, print)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTSTP, signal.SIGINT])
+    pause(), is_fresh(), libc.prctl(15, b"worker"), signal.sigwait([signal.SIGINT])
+    print(signal.SIGTSTP in signal.sigpending())
+wait(fork(work))""")
+    job = after_a_guess(lab, program, guess, meanwhile=stop_and_continue)
+    assert job.output == "False\n" and (guess == "wrong" or job.stats["processes_rolled_back"] == 0), job.stats

@@ -58,7 +58,9 @@ void Interrupts::advance(Time now) {
     std::unordered_map<const Process*, int> interrupted;
     for (const Checkpoint& checkpoint : job().checkpoints) {
       const auto key = keys_.find(checkpoint.zygote ? checkpoint.zygote->pid : checkpoint.pid);
-      if (key != keys_.end()) interrupted[checkpoint.process] = key->second;
+      if (key == keys_.end() || interrupted.contains(checkpoint.process)) continue;
+      if (checkpoint.zygote || has_signal_from_key(key->first, key->second))
+        interrupted[checkpoint.process] = key->second;
     }
     Blame blame;
     for (const auto& [process, signal] : interrupted) {

@@ -25,7 +25,7 @@ class Interrupts {
  public:
   explicit Interrupts(Pipeline& pipeline) : pipeline_(pipeline) {}
 
-  // A checkpoint or a zygote has got a signal from the terminal.
+  // A zygote has got a signal from the terminal, or a checkpoint one that may be from there.
   void note_key(pid_t parked, int signal);
   // Cancels what is due, if the pipeline allows it by now.
   void advance(Time now);

@@ -392,6 +392,8 @@ long Kernel::dispatch(long number, const Arguments& arguments) {
       return d ? *pointer<rlimit>(d) = {RLIM_INFINITY, RLIM_INFINITY}, 0 : 0;
     case SYS_ptrace:  // as under Yama's strictest setting
       return -EPERM;
+    case SYS_signalfd4:  // a parked clone does without one
+      return running_pid() == kSupervisor ? files_.call(number, arguments) : -ENOMEM;
     case SYS_pidfd_open:
     case SYS_sched_getaffinity:
     case SYS_sched_getattr:

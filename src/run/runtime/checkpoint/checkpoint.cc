@@ -1,7 +1,11 @@
 #include "run/runtime/checkpoint/checkpoint.h"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/signalfd.h>
+
+#include <bit>
 
 #include "run/policy/checkpoints.h"
 #include "run/runtime/checkpoint/child_checkpoint.h"
@@ -84,9 +88,10 @@ void keep_thread_ids() {
 bool clone_into(Checkpoint& checkpoint) {
   AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
   Uninherited state;
-  const long pid = freeze_other_threads() && could_revive_threads() && state.is_current()
-                       ? clone_for(checkpoint.pid)
-                       : -EAGAIN;
+  // Freezing looks at the pending signals, and may find one that forbids a clone.
+  const bool may_clone = freeze_other_threads() && !program().needs_real_process &&
+                         could_revive_threads() && state.is_current();
+  const long pid = may_clone ? clone_for(checkpoint.pid) : -EAGAIN;
   if (pid == 0) {
     const pid_t before = program().real_pid;
     park();
@@ -98,9 +103,38 @@ bool clone_into(Checkpoint& checkpoint) {
     thaw_other_threads();
     start_redelivery();
   } else {
+    if (pid > 0 && thread().frozen.signals.has_new_real_time_signal()) {
+      const JobLock lock;  // the clone may have no copy of it: see stop_cloning_if_sent_by_kill()
+      actor().expire_checkpoint();
+    }
     thaw_other_threads();
   }
   return pid >= 0;
+}
+
+// Signals to the clone's group stay pending, for the day that it is resumed. It must not take one
+// even to look at it: a SIGTSTP that it put back would discard a SIGCONT that had come in between.
+// A signalfd tells of a key's signal and leaves it in the kernel.
+void await_resumption() {
+  const uint64_t wake = bit_of(kWakeSignal);
+  uint64_t watched = wake | kKeySignals;
+  const OwnedFd signals(
+      open_own([&] { return sys(SYS_signalfd4, -1, &watched, sizeof watched, SFD_CLOEXEC); }));
+  const timespec at_once{};
+  for (;;) {
+    pollfd source{.fd = static_cast<int>(signals.get()), .events = POLLIN};
+    const bool is_watching = source.fd >= 0 && sys(SYS_poll, &source, 1, -1) > 0;
+    if (sys(SYS_rt_sigtimedwait, &wake, 0, is_watching ? &at_once : nullptr, sizeof wake) > 0 &&
+        process().real_pid == sys(SYS_getpid))
+      return;
+    uint64_t pending = 0;
+    sys(SYS_rt_sigpending, &pending, sizeof pending);
+    const uint64_t keys = pending & watched & kKeySignals;
+    if (!keys) continue;
+    watched &= ~keys;
+    sys(SYS_signalfd4, source.fd, &watched, sizeof watched, 0);
+    for (uint64_t left = keys; left; left &= left - 1) report_key(std::countr_zero(left) + 1);
+  }
 }
 
 uint64_t count_guesses() {
@@ -195,10 +229,9 @@ long clone_for(pid_t& pid) {
   return sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &pid);
 }
 
-void report_key(const siginfo_t& info) {
-  if (!is_from_key(info)) return;
+void report_key(int signal) {
   const auto me = static_cast<pid_t>(sys(SYS_getpid));
-  deliver_note({.kind = Note::Kind::key, .child = me, .signal = info.si_signo});
+  deliver_note({.kind = Note::Kind::key, .child = me, .signal = signal});
 }
 
 void park() {
@@ -206,21 +239,7 @@ void park() {
   char name[sizeof Process::name];
   sys(SYS_prctl, PR_GET_NAME, name);
   sys(SYS_prctl, PR_SET_NAME, kParkedName);
-  // Signals to its group stay pending, for the day that it is resumed. It only looks at a key's.
-  uint64_t heard = 0;
-  do {
-    const uint64_t awaited = bit_of(kWakeSignal) | (kKeySignals & ~heard);
-    siginfo_t info;
-    const long signal = sys(SYS_rt_sigtimedwait, &awaited, &info, 0, sizeof awaited);
-    if (signal < 0 || signal == kWakeSignal) continue;
-    // A SIGSTOP that comes with it acts just here, and the SIGCONT would have discarded it.
-    uint64_t pending = 0;
-    sys(SYS_rt_sigpending, &pending, sizeof pending);
-    if (signal == SIGTSTP && pending & bit_of(SIGCONT)) continue;
-    sys(SYS_rt_sigqueueinfo, sys(SYS_getpid), signal, &info);
-    heard |= bit_of(info.si_signo);
-    report_key(info);
-  } while (process().real_pid != sys(SYS_getpid));
+  await_resumption();
   program().real_pid = process().real_pid;
   sys(SYS_prctl, PR_SET_NAME, name);
   // A zygote's clone has yet to start its program.

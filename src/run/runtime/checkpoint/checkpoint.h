@@ -19,8 +19,8 @@ Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost) REQUIRES_JOB_LOCK;
 
 // As fork, but the clone is the supervisor's child and the kernel writes its `pid`.
 long clone_for(pid_t& pid);
-// By a parked clone, of each signal that it gets.
-void report_key(const siginfo_t& info);
+// By a parked clone or a zygote that has one of kKeySignals: see supervisor/interrupts.h.
+void report_key(int signal);
 // Returns only if the supervisor makes this clone the process.
 void park();
 

@@ -72,7 +72,7 @@ void make_wanted_clones(Zygote& zygote, GroupSignals& signals, void (*resume)(Ha
       zygote.retired = true;
       zygote.signals_heard |= bit_of(info.si_signo);
       signals.add(info);
-      report_key(info);
+      if (is_from_key(info)) report_key(info.si_signo);
     }
   }
 }

@@ -13,6 +13,8 @@ class PendingSignals {
   void save(bool with_shared);
   void restore();
   void forget();
+  // Whether one is pending now whose number save() did not find.
+  bool has_new_real_time_signal() const;
   void for_each_of_thread(auto visit) const {
     for (size_t i = 0; i < count_; i++) {
       if (saved_[i].for_thread) visit(saved_[i].info);

@@ -17,6 +17,12 @@ void queue_signal(const siginfo_t& info, bool for_thread);
 // Whether the kernel would drop this one, because it has one like it already.
 bool merges_with_pending(int signal);
 
+// kill() of a process group reaches the group's clones too, and a resumed clone drops one signal of
+// its own for each that the rollback delivers again. If it has no copy of that one, because it was
+// forked later, it would drop another. Real-time signals are counted, and nothing says whether one
+// was for a group. So a process that has had one by kill() takes no more checkpoints, and waits.
+void stop_cloning_if_sent_by_kill(const siginfo_t& info);
+
 // Needs no lock. False if there is no slot for it. It then stays Thread::in_hand.
 bool try_to_log_signal(siginfo_t& info, LoggedSignal::Met met);
 // For what sigtimedwait may have left in Thread::awaited. If there is no slot, it goes back to the

@@ -270,6 +270,21 @@ void pass_on_relayed(pid_t relay, siginfo_t info) {
   sys(SYS_rt_sigqueueinfo, process->real_pid, signal, &info);
 }
 
+// Only a tracer can see where a pending signal is from without taking it. The job's lock keeps the
+// reaper from taking the news of the tracee's stop.
+bool has_signal_from_key(pid_t clone, int signal) {
+  if (!(pending_signals(clone) & bit_of(signal))) return false;
+  if (sys(SYS_ptrace, PTRACE_SEIZE, clone, 0, 0) < 0) return false;  // a debugger has it
+  sys(SYS_ptrace, PTRACE_INTERRUPT, clone, 0, 0);
+  siginfo_t stop{}, info{};
+  ::waitid(P_PID, clone, &stop, WEXITED | WSTOPPED | WNOWAIT | __WALL);
+  __ptrace_peeksiginfo_args next{.flags = PTRACE_PEEKSIGINFO_SHARED, .nr = 1};
+  while (sys(SYS_ptrace, PTRACE_PEEKSIGINFO, clone, &next, &info) > 0 && info.si_signo != signal)
+    next.off++;
+  sys(SYS_ptrace, PTRACE_DETACH, clone, 0, stop.si_status == SIGSTOP ? SIGSTOP : 0);
+  return info.si_signo == signal && is_from_key(info);
+}
+
 uint64_t signals_of(pid_t pid, std::string_view label) {
   const std::string status = status_of(pid);
   const size_t at = status.find(label);

@@ -43,6 +43,8 @@ class SignalHarvest {
 
 // A signal that the relay with this pid has got.
 void pass_on_relayed(pid_t relay, siginfo_t info);
+// Whether a parked clone has this signal pending, and from its terminal rather than from kill().
+bool has_signal_from_key(pid_t clone, int signal) REQUIRES_JOB_LOCK;
 // The set that has this label in /proc/PID/status.
 uint64_t signals_of(pid_t pid, std::string_view label);
 // Those that wait for a real process as a whole.
