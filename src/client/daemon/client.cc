@@ -80,6 +80,10 @@ class Daemon final : public Client {
     });
   }
 
+  void note_all_saved() override {
+    asio::post(io_, [this] { cache_->index().lease_table().has_saved_all = true; });
+  }
+
   ClusterId cluster() const override { return engine_.cluster(); }
   const Identity& user() const override { return engine_.user(); }
   Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }

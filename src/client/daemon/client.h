@@ -42,6 +42,7 @@ class Client {
   // Makes every waiting and later call fail with EIO, so that their threads can be joined. It
   // first waits until the changes that are on their way have been judged or have expired.
   virtual void stop() = 0;
+  virtual void note_all_saved() = 0;  // before stop(): see LeaseTable::has_saved_all
 
   virtual ClusterId cluster() const = 0;
   virtual const Identity& user() const = 0;  // whose groups may change at any time

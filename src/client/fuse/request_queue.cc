@@ -95,6 +95,42 @@ void step(auto& counts, const auto& key, bool is_up) {
 
 }  // namespace
 
+RequestQueue::Effect RequestQueue::effect_of(std::span<const char> request) {
+  const auto header = part_at<fuse_in_header>(request, 0);
+  switch (header.opcode) {
+    case FUSE_INIT:
+    case FUSE_DESTROY:
+    case FUSE_LOOKUP:
+    case FUSE_GETATTR:
+    case FUSE_ACCESS:
+    case FUSE_READLINK:
+    case FUSE_READ:
+    case FUSE_LSEEK:
+    case FUSE_POLL:
+    case FUSE_STATFS:
+    case FUSE_GETXATTR:
+    case FUSE_LISTXATTR:
+    case FUSE_OPENDIR:
+    case FUSE_READDIR:
+    case FUSE_IOCTL:
+    case FUSE_GETLK:
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+      return Effect::none;
+    case FUSE_OPEN:
+      return part_at<fuse_open_in>(request, sizeof header).flags & O_TRUNC ? Effect::change
+                                                                           : Effect::none;
+    case FUSE_FLUSH:
+    case FUSE_FSYNC:
+    case FUSE_FSYNCDIR:
+    case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
+      return Effect::finish;
+    default:
+      return kind_of(header, request) == Kind::pages ? Effect::finish : Effect::change;
+  }
+}
+
 RequestQueue::Entry& RequestQueue::add(std::span<const char> request) {
   const auto header = part_at<fuse_in_header>(request, 0);
   const auto [place, is_new] = entries_.try_emplace(header.unique);
@@ -105,6 +141,7 @@ RequestQueue::Entry& RequestQueue::add(std::span<const char> request) {
            .opcode = header.opcode,
            .thread = static_cast<pid_t>(header.pid),
            .lane = {header.uid, kind_of(header, request), volume_of(ino_of(header.nodeid))},
+           .effect = effect_of(request),
            .arrived = Clock::now(),
            .name = name_in(header, request)};
   bool may_run = (has_room(entry.lane) && !queued_.contains(entry.lane)) || may_be_awaited(entry);

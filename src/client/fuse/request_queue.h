@@ -43,6 +43,14 @@ class RequestQueue {
     own,
   };
 
+  // What a request that fails may have done.
+  enum class Effect : uint8_t {
+    none,    // that outlasts the daemon, as a lock does not
+    finish,  // it saves or closes what has been written or stored already
+    change,  // to the share
+  };
+  static Effect effect_of(std::span<const char> request);
+
   struct Lane {
     uid_t user = 0;
     Kind kind{};
@@ -56,6 +64,7 @@ class RequestQueue {
     uint32_t opcode = 0;
     pid_t thread = 0;
     Lane lane;
+    Effect effect{};
     Clock::time_point arrived;
     bool is_running = false, is_answered = false;
     std::string name;       // within `node`, if it is about one
@@ -78,6 +87,7 @@ class RequestQueue {
 
   const std::unordered_map<uint64_t, Entry>& entries() const { return entries_; }
   Entry* find(uint64_t id);
+  bool is_own(pid_t thread) const { return is_own_(thread); }
   bool has_queued(uid_t user, Kind kind) const;
   bool is_empty() const { return queued_.empty(); }
 

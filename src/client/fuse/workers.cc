@@ -1,8 +1,8 @@
 #include "client/fuse/workers.h"
 
-#include <linux/fuse.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "client/fuse/system_call.h"
@@ -11,6 +11,7 @@ namespace ahead::client::mount {
 namespace {
 
 using namespace std::chrono_literals;
+using Effect = RequestQueue::Effect;
 using Kind = RequestQueue::Kind;
 
 // What this thread is serving.
@@ -50,6 +51,21 @@ void Workers::run() {
   for (std::thread& thread : threads_) thread.join();
 }
 
+// The daemon's own requests change nothing: see echoes.h.
+bool Workers::is_changing(const Lock&) const {
+  return std::ranges::any_of(queue_.entries(), [this](const auto& one) {
+    const Entry& entry = one.second;
+    return entry.effect == Effect::change && !entry.is_answered && !queue_.is_own(entry.thread);
+  });
+}
+
+bool Workers::finish_changes(Clock::time_point deadline) {
+  Lock lock(mutex_);
+  refuses_changes_ = true;
+  while (is_changing(lock) && Clock::now() < deadline) changed_.wait_for(lock, 2ms);
+  return !is_changing(lock);
+}
+
 void Workers::stop() {
   const Lock lock(mutex_);
   is_stopping_ = true;
@@ -75,11 +91,14 @@ std::vector<UnplacedWait> Workers::waits_of(uid_t user) {
   return slow_calls_.report(user, waiting);
 }
 
-void Workers::note_answer(uint64_t request) {
-  if (!current.entry || current.entry->id != request) return;
+void Workers::note_answer(fuse_out_header& answer) {
+  if (!current.entry || current.entry->id != answer.unique) return;
   if (SlowCalls::is_slow(*current.entry)) current.workers->slow_calls_.note_end(*current.entry);
   const Lock lock(current.workers->mutex_);
   current.entry->is_answered = true;
+  if (current.workers->refuses_changes_ && current.entry->effect == Effect::none &&
+      answer.error == -EIO)
+    answer.error = -ENOTCONN;
 }
 
 bool Workers::is_wanted_elsewhere() {
@@ -165,7 +184,9 @@ Workers::Entry* Workers::admit(const fuse_buf& message) {
     return nullptr;
   }
   const Lock lock(mutex_);
-  if (is_stopping_) return fail_(header->unique, EIO), nullptr;
+  if (is_stopping_ || (refuses_changes_ && RequestQueue::effect_of(bytes) == Effect::change &&
+                       !queue_.is_own(static_cast<pid_t>(header->pid))))
+    return fail_(header->unique, ENOTCONN), nullptr;
   const bool was_empty = queue_.is_empty();
   Entry& entry = queue_.add(bytes);
   if (!entry.is_running) {

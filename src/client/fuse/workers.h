@@ -3,6 +3,7 @@
 #pragma once
 
 #include <fuse_lowlevel.h>
+#include <linux/fuse.h>
 
 #include <condition_variable>
 #include <list>
@@ -23,13 +24,19 @@ class Workers {
 
   // Serves requests until the mount has gone or stop() is called, and waits for those in hand.
   void run();
+  // Begins an orderly stop. From now on a request that would change the share gets ENOTCONN
+  // untried, so its caller can repeat it on the next mount. Holding it instead would keep its file
+  // or folder locked in the kernel, and a request in hand may need that lock.
+  // False if some earlier one has still not been answered at the deadline.
+  bool finish_changes(Clock::time_point deadline);
   // Later requests fail. They are still read until those in hand have ended, since one of these may
   // be waiting for the kernel: a WRITE for the answer to its question about the cached pages.
   void stop();
 
   std::vector<UnplacedWait> waits_of(uid_t user);
-  // Just before a request is answered, while its caller cannot have ended.
-  static void note_answer(uint64_t request);
+  // Just before a request is answered, while its caller cannot have ended. If an orderly stop has
+  // cut it short and it can have had no effect, its EIO becomes ENOTCONN.
+  static void note_answer(fuse_out_header& answer);
 
   // For the handler of a wait for a lock. Whether others of its user's are waiting for a thread.
   // One of them may want a lock that is free, and hold the one for which everybody else waits.
@@ -55,6 +62,7 @@ class Workers {
   Entry* serve(Entry& entry, const fuse_buf& message);
   void release_interrupted(const Lock& lock);
   void note_unmount();
+  bool is_changing(const Lock& lock) const;
 
   fuse_session* const session_;
   const std::function<void(uint64_t, int)> fail_;
@@ -64,7 +72,7 @@ class Workers {
   SlowCalls slow_calls_;
   std::list<std::thread> threads_, ended_threads_;
   size_t idle_ = 0;  // threads that read, or wait their turn to
-  bool is_stopping_ = false, is_stopped_ = false;
+  bool refuses_changes_ = false, is_stopping_ = false, is_stopped_ = false;
 };
 
 }  // namespace ahead::client::mount

@@ -1,0 +1,48 @@
+"""What a daemon that is told to stop does with the calls that keep coming."""
+import os
+
+import pytest
+from file_rig import script_file
+from harness import PYTHON
+
+REPEATER = """import errno, os, sys
+log = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_CREAT | {flags})
+done = 0
+try:
+    while True:
+        {call}
+        if (done := done + 1) == 3: print(flush=True)
+except OSError as error:
+    print(errno.errorcode[error.errno], done, flush=True)
+    os._exit(0)"""
+UNTRIED = "ENOTCONN", "ECONNABORTED"
+
+
+def stop_during(lab, call, flags="0"):
+    """Returns the error of the first call that failed, and how many had succeeded."""
+    office = lab.client("office", rtt="100ms")
+    program = office.start_plain(f"exec {PYTHON} {script_file(lab, REPEATER.format(call=call, flags=flags))}")
+    program.read_line(), office.daemon("stop")
+    error, done = program.finish().output.split()
+    return error, int(done)
+
+
+@pytest.mark.parametrize("flags", ["0", "os.O_SYNC"])
+def test_the_writes_that_returned_are_saved_and_no_other(lab, flags):
+    """P47."""
+    error, done = stop_during(lab, 'os.write(log, b"x")', flags)
+    assert error in UNTRIED
+    assert lab.client("centre").plain("cat log").output == "x" * done
+    assert not list((lab.folder / "office/state/unsaved").glob("*/*"))
+
+
+def test_the_changes_of_names_that_returned_are_made_and_no_other(lab):
+    """P47."""
+    error, done = stop_during(lab, "os.mkdir(str(done))")
+    assert error in UNTRIED
+    assert set(os.listdir(lab.client("centre").mount)) == {"log", *map(str, range(done))}
+
+
+@pytest.mark.lab(leases=False)  # so that each look is waiting for the servers
+def test_a_look_that_is_cut_short_says_that_the_daemon_has_gone(lab):
+    assert stop_during(lab, 'os.stat("log")')[0] in UNTRIED
