@@ -61,9 +61,9 @@ struct Mutation {
     // A remove, or a rename within one folder, of the name of a volume's root. It is only for
     // servers' credentials, from version 10 on.
     kOfVolume = 1 << 29,
-    // A set_attributes that gives its file a new time of modification only if it is restamped. On a
-    // rename or link it says that the client sends those where they are due. An older server
-    // ignores it.
+    // A set_attributes that gives its file a new time of modification only if the rename, link or
+    // symlink before it is late. On a rename or link it keeps a server of version 12 from touching
+    // the file by itself.
     kCarriesTime = 1 << 30,
   };
 

@@ -145,7 +145,6 @@ PUBLICATIONS = {
     "an awaited rename": "put('stage/draft'), put('two/file'), pause(), os.rename('stage/draft', 'one/file')"}
 
 
-@pytest.mark.known_bug("carry2", controls=("an unawaited rename", "an exchange"), race=True)
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("publication", PUBLICATIONS)
 def test_a_time_that_a_colleague_has_seen_stays_when_its_job_publishes_another_file(lab, publication):

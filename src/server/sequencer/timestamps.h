@@ -22,6 +22,7 @@
 //  - Whatever follows from a restamped mutation, and was stamped before that was saved, is
 //    restamped too: an object stays newer than its source. A job's unrelated processes keep their
 //    times, or they would be rolled back for nothing.
+//  - A file's time of modification never moves by itself once another stream has read it.
 //  - No mutation has a time that is more than a moment in the future, by the present clock or by
 //    one that has lately been set back.
 //
@@ -153,6 +154,16 @@ class BatchStamper {
   bool is_ahead(Time time) const;
   bool publishes_late(const Mutation& mutation) const;
   bool is_late(const Mutation& mutation, const Plan& plan) const;
+  void begin_carrying(const Mutation& first, StepReader rest);
+  // Returns the carrier's own time, which becomes its file's change time.
+  Time carry(const Mutation& carrier);
+
+  // A row of mutations with Mutation::kCarriesTime, which follows a rename, link or symlink.
+  struct Carried {
+    bool may_move = false;
+    std::optional<Time> moves_to;  // the file of the one that was stamped last
+    std::optional<Time> last;      // the time of the file before, once any has moved
+  };
 
   Timestamps& all_;
   const uint32_t uid_;
@@ -166,8 +177,9 @@ class BatchStamper {
   absl::flat_hash_set<Ino> published_late_;
   bool looked_ahead_ = false;
   Time proposed_ = 0;  // by the client, for the last mutation
-  bool publishes_late_ = false;
-  bool named_in_time_ = false;  // the batch's last change of a name, so no time is carried after it
+  bool has_carriers_ = false;
+  std::optional<bool> is_named_late_;  // the batch's last change of a name, if it has one
+  std::optional<Carried> carried_;
 };
 
 }  // namespace ahead::server

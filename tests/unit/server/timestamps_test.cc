@@ -47,12 +47,29 @@ struct TimestampsTest : Rig {
     mutation.flags |= Mutation::kHasAuthor;
     return at(seconds, mutation);
   }
+  static Mutation carrier(double seconds, Ino file) {
+    return by_a_job(seconds,
+                    {.verb = Verb::set_attributes, .flags = Mutation::kCarriesTime, .ino = file});
+  }
+  // Ann's job has written a draft and then a log, and those are saved late, without its rename.
+  void save_draft_and_log_late() {
+    bob_builds(2);
+    set_time(4);
+    EXPECT_TRUE(passes(ann, {by_a_job(1, create(Ino::root, "new", other, S_IFREG | 0666)),
+                             by_a_job(1.1, create(Ino::root, "log", log, S_IFREG | 0666))}));
+    set_time(6);
+  }
+  void rename_draft_late() {
+    set_time(8);
+    EXPECT_TRUE(
+        passes(ann, {by_a_job(1.2, rename_over_source()), carrier(1.2, other), carrier(1.1, log)}));
+  }
   void fail_over(double seconds, Time error = 0) {
     take_over();
     set_time(seconds, error);
   }
 
-  const Ino source = ann.new_ino(), other = ann.new_ino(), object = bob.new_ino();
+  const Ino source = ann.new_ino(), other = ann.new_ino(), log = ann.new_ino(), object = bob.new_ino();
 };
 
 TEST_F(TimestampsTest, AnEditThatNobodyHasOvertakenKeepsItsTime) {
@@ -95,12 +112,31 @@ TEST_F(TimestampsTest, ALateRenameTakesTheWritesBeforeItAlong) {
   EXPECT_GT(mtime(other), mtime(object));
 }
 
-TEST_F(TimestampsTest, ALateRenameTouchesAFileThatWaitedInTheSameQueue) {
-  bob_builds(2);
-  set_time(4);
-  EXPECT_TRUE(passes(ann, {at(1, create(Ino::root, "new", other))}));
-  EXPECT_TRUE(passes(ann, {at(1.1, rename_over_source())}));
-  EXPECT_GT(mtime(other), mtime(object));
+TEST_F(TimestampsTest, ACarriedFileGetsTheTimeAtWhichItsWriteWasSaved) {
+  save_draft_and_log_late();
+  rename_draft_late();
+  EXPECT_EQ(mtime(other), time(4));
+  EXPECT_EQ(mtime(log), time(4) + 1);
+}
+
+TEST_F(TimestampsTest, NoCarriedTimeMovesIfAColleagueHasSeenOne) {
+  save_draft_and_log_late();
+  EXPECT_TRUE(passes(bob, {attributes(log)}));
+  rename_draft_late();
+  EXPECT_EQ(mtime(other), time(1));
+  EXPECT_EQ(mtime(log), time(1.1));
+}
+
+TEST_F(TimestampsTest, HavingSeenACarriedTimeAfterTheRenameIsAWrongGuess) {
+  save_draft_and_log_late();
+  EXPECT_FALSE(passes(ann, {by_a_job(1.2, rename_over_source()), carrier(1.2, other),
+                            carrier(1.1, log), attributes(log, 1)}));
+}
+
+TEST_F(TimestampsTest, ALateRenameByItselfMovesNoSavedTime) {
+  save_draft_and_log_late();
+  EXPECT_TRUE(passes(ann, {at(1.2, rename_over_source())}));
+  EXPECT_EQ(mtime(other), time(1));
 }
 
 TEST_F(TimestampsTest, ALateRenameKeepsTheTimeOfAFileThatWasSavedBefore) {
@@ -194,12 +230,10 @@ TEST_F(TimestampsTest, AColleaguesLookInAJobsOwnFolderOutlastsAFailover) {
   EXPECT_EQ(mtime(other), time(4));
 }
 
-TEST_F(TimestampsTest, ALateRenameTouchesAFileThatAnEarlierSequencerSavedLate) {
-  bob_builds(2);
-  set_time(3);
-  EXPECT_TRUE(passes(ann, {at(1, create(Ino::root, "new", other))}));
-  fail_over(4);
-  EXPECT_TRUE(passes(ann, {at(1.1, rename_over_source())}));
+TEST_F(TimestampsTest, ALateRenameCarriesAFileThatAnEarlierSequencerSavedLate) {
+  save_draft_and_log_late();
+  fail_over(7);
+  rename_draft_late();
   EXPECT_GT(mtime(other), mtime(object));
 }
 

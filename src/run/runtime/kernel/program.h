@@ -94,7 +94,6 @@ struct SpawnInheritedState : ExecPersistentState {
   Process* actor;
   pid_t real_pid;
   pid_t supervisor;  // spares a clone that parks from mapping the job's memory
-  Position started_at;
   FollowedCache cache;
   uint32_t restarts_followed;
   bool has_lease_uses;  // it has mapped them

@@ -84,7 +84,6 @@ extern "C" [[gnu::used, gnu::section(".text.startup"), noreturn]] void start_run
   Program& mine = program();
   if (!has_job || !attach_to_cache(mine)) run_alone(stack);
   mine.real_pid = thread().real_tid = static_cast<pid_t>(sys(SYS_getpid));
-  mine.started_at = job().journal.published();
   Launch launch;
   const bool continues = receive_handoff(launch);
   const std::optional<Launch::Again> again = launch.again;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/vfs/effects.h"
+#include "run/runtime/vfs/late_times.h"
 #include "run/runtime/vfs/memo.h"
 
 namespace ahead::run {
@@ -135,7 +136,8 @@ long read_and_guess_locked(Ino ino, Aspect aspect, Inode& inode) {
   AHEAD_PASS(read_unguessed_locked(ino, inode));
   Overlay::Node* node = job().overlay.find(ino);
   if (node && aspect != Aspect::access) node->version_seen = true;
-  if (node && aspect == Aspect::attributes && node->time_shown_at <= node->last_change)
+  if (node && aspect == Aspect::attributes && node->time_shown_at <= node->last_change &&
+ may_use_times_shown())
     node->time_shown_at = job().journal.tick();
   return guess_locked({.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)},
                       stamp_for(node, aspect));

@@ -44,10 +44,8 @@ class UnseenTimes {
     for_each_timed_change([&](const Change& change, Overlay::Node& node) REQUIRES_JOB_LOCK {
       if (find(&node) < count_) return true;
       const bool is_published = node.now.ino == published;
-      // `mv` and `ln` look at their file only to learn its type.
-      const bool is_tools_look = is_published && change.at <= program().started_at &&
-                                 node.time_shown_at > program().started_at;
-      if ((node.time_shown_at > change.at && !is_tools_look) || !job().settings.user.owns(node.now))
+      if (node.time_shown_at > change.at || !job().settings.user.owns(node.now) ||
+          volume_of(node.now.ino) != volume_of(published))
         return false;
       all_[count_++] = {&node, &change};
       return count_ < std::size(all_) && !is_published;
@@ -64,8 +62,6 @@ class UnseenTimes {
     return most;
   }
 
-  // One in another volume begins a new batch, to which the stream's floor follows. That ends the
-  // use of the checkpoint, and a carrier that is no guess is dropped if the servers refuse it.
   void carry(size_t count) REQUIRES_JOB_LOCK {
     while (count-- > 0) {
       const Inode& file = all_[count].node->now;
@@ -95,20 +91,6 @@ class UnseenTimes {
   size_t count_ = 0;
 };
 
-// Whether the process's past has written this file, and since then only made new ones, which it has
-// not renamed. Then a later time hides no edit of what the file was made from.
-bool is_last_edit(const Overlay::Node& file) REQUIRES_JOB_LOCK {
-  bool is_last = false;
-  Position oldest = job().journal.tail();
-  for_each_timed_change([&](const Change& change, Overlay::Node& node) REQUIRES_JOB_LOCK {
-    if (oldest < change.at) return false;
-    is_last = &node == &file;
-    oldest = std::min(oldest, node.created_at);
-    return !is_last && node.now.mtime == node.now.ctime;
-  });
-  return is_last;
-}
-
 }  // namespace
 
 long guess_no_restamp() {
@@ -129,6 +111,13 @@ long guess_no_restamp() {
   return result;
 }
 
+// No call tells which members of a `struct stat` a program reads. These three stat their operands
+// for the type, size and identity alone, and they are how scripts put a draft in place.
+bool may_use_times_shown() {
+  const std::string_view name = process().name;
+  return name != "mv" && name != "ln" && name != "cmp";
+}
+
 PublishedNames names_published_by(const Mutation& mutation, const Plan& plan) {
   const auto retires_to = [&](Ino folder, std::string_view text) REQUIRES_JOB_LOCK {
     if (mutation.verb != Verb::rename || !mutation.has(Mutation::kExchange)) return false;
@@ -139,7 +128,7 @@ PublishedNames names_published_by(const Mutation& mutation, const Plan& plan) {
           .to_name = plan.sets_to_name && !retires_to(mutation.to_folder, mutation.to_name)};
 }
 
-void carry_published_times(Change& naming, Ino folder, std::string_view name) {
+void carry_published_times(Ino folder, std::string_view name) {
   const Overlay::Name* made = job().overlay.find(folder, name);
   const Overlay::Node* node = made ? job().overlay.find(made->leads_to) : nullptr;
   // The sequencer sees to the changes that a file has had in the batch that names it.
@@ -147,10 +136,7 @@ void carry_published_times(Change& naming, Ino folder, std::string_view name) {
   if (node && node->now.is_symlink()) node = job().overlay.find(target_of(*node, folder));
   if (!node || !node->has_new_time() || (node->now.is_folder() && node->names.empty())) return;
   UnseenTimes unseen(node->now.ino);
-  const size_t count = unseen.count_through(node);
-  if (count == 0 && node->now.is_file() && is_last_edit(*node))
-    naming.mutation.flags &= ~Mutation::kCarriesTime;
-  unseen.carry(count);
+  unseen.carry(unseen.count_through(node));
 }
 
 }  // namespace ahead::run

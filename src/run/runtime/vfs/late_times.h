@@ -21,8 +21,10 @@ PublishedNames names_published_by(const Mutation& mutation, const Plan& plan) RE
 // name. If that turns out late, the files that it publishes must be newer than what colleagues
 // have built meanwhile, though an earlier batch has saved their writes. So each gets a
 // Mutation::kCarriesTime, as do the files that were written after them, in their order. A time that
-// has been seen stays, and so do all before it, except that a file which no edit has followed is
-// left for the sequencer to touch. Needs Process::may_guess().
-void carry_published_times(Change& naming, Ino folder, std::string_view name) REQUIRES_JOB_LOCK;
+// has been seen stays, and so do all before it. So does one in another volume, whose sequencer does
+// not know that the name was late. Needs Process::may_guess().
+void carry_published_times(Ino folder, std::string_view name) REQUIRES_JOB_LOCK;
+// Whether a stat by this process counts as seeing the file's time.
+bool may_use_times_shown();
 
 }  // namespace ahead::run

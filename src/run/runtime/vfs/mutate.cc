@@ -257,8 +257,8 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     AHEAD_PASS(record(mutation, planned, change));
     if (owner) owner->last_use = change->at;
     if (group && job().settings.user.may_choose_group(*group)) give_to_group(mutation, *group);
-    if (published.name) carry_published_times(*change, mutation.folder, mutation.name);
-    if (published.to_name) carry_published_times(*change, mutation.to_folder, mutation.to_name);
+    if (published.name) carry_published_times(mutation.folder, mutation.name);
+    if (published.to_name) carry_published_times(mutation.to_folder, mutation.to_name);
     actor().depend_through(job().journal.tail());
     return 0;
   });
