@@ -54,9 +54,6 @@ enum class TempState : uint8_t { open, guarded, opening };
 // Has the supervisor open it, unless that is done or under way.
 void ask_to_open_temp_folder() REQUIRES_JOB_LOCK;
 
-// While it is guarded, it is left ajar for as long as some process `needs_temp_ajar`.
-enum class TempLatch : uint8_t { shut, lifting, ajar };
-
 // See run/supervisor/output/declared_folders.h.
 struct DeclaredClaim {
   enum class State : uint8_t { idle, wanted, shared, exclusive };
@@ -205,16 +202,13 @@ struct LocalDisk {
     return direct_writers[id.inode % std::size(direct_writers)];
   }
 
-  bool keeps_outsiders_from_temp() const {
-    return temp_state == TempState::guarded && temp_latch == TempLatch::shut;
-  }
+  bool keeps_outsiders_from_temp() const { return temp_state == TempState::guarded; }
 
   // What saves_at_close() has found: twice a device's number, and one more for yes.
   std::atomic<uint64_t> known_devices[61];
   LocalInos inos;
   DeclaredClaim declared;
   std::atomic<TempState> temp_state;
-  std::atomic<TempLatch> temp_latch;
   // The job's own folders count as any other from now on. It watches one, and must hear of each
   // file by its name; or it has moved a folder in or out, through which outsiders can reach files.
   std::atomic<bool> has_lost_privacy;

@@ -193,19 +193,22 @@ void Overlay::note_shown_time(const Node& node) {
   ShownTime& time = job().heap.make<ShownTime>();
   time.real = job().sinks.find(job().local.inos.id_of(node.now.ino))->real_change_time;
   time.shown = node.now.ctime;
+  time.is_in_temp_folder = node.was_shown_in_temp_folder;
   shown_times_.add(key, time);
   shown_time_count_++;
 }
 
-void Overlay::forget_shown_times() {
+void Overlay::forget_shown_times(ShownTimes which) {
   ShownTime* behind = nullptr;
   const auto move_on = [&](ShownTime* next) REQUIRES_JOB_LOCK {
-    if (behind) shown_times_.remove(*behind), job().heap.destroy(*behind);
+    if (behind && (which == ShownTimes::all || behind->is_in_temp_folder)) {
+      shown_times_.remove(*behind), job().heap.destroy(*behind);
+      shown_time_count_--;
+    }
     behind = next;
   };
   shown_times_.for_each([&](ShownTime& time) REQUIRES_JOB_LOCK { move_on(&time); });
   move_on(nullptr);
-  shown_time_count_ = 0;
 }
 
 Time Overlay::shown_time(Ino ino, Time real) const {

@@ -60,6 +60,7 @@ class Overlay {
     // The rest is for local files.
     Name* home = nullptr;  // the held name that it was last given, while that leads to it
     Position mode_changed_at = 0;
+    bool was_shown_in_temp_folder = false;  // at `time_shown_at`
     // A folder in which all processes make files, as compilers do in $TMPDIR. It has no stamp,
     // which would cost each of them a checkpoint, and so whoever looks at it goes by its names'
     // stamps.
@@ -113,7 +114,9 @@ class Overlay {
     return shown_times_.might_have(key_of(ino, Aspect::attributes));
   }
   Time shown_time(Ino ino, Time real) const REQUIRES_JOB_LOCK;
-  void forget_shown_times() REQUIRES_JOB_LOCK;
+  // Once outsiders can look in $TMPDIR, the job sees the kernel's times there, as they do.
+  enum class ShownTimes : uint8_t { all, in_temp_folder };
+  void forget_shown_times(ShownTimes which = ShownTimes::all) REQUIRES_JOB_LOCK;
 
   // The server has passed this change; then, has left this inode so.
   void confirm(Change& change) REQUIRES_JOB_LOCK;
@@ -167,6 +170,7 @@ class Overlay {
   struct ShownTime {
     Entry<ShownTime> entry;
     Time real = 0, shown = 0;
+    bool is_in_temp_folder = false;
   };
 
   void note_shown_time(const Node& node) REQUIRES_JOB_LOCK;

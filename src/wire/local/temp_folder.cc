@@ -6,9 +6,6 @@
 
 #include <cstdio>
 
-#include "base/fd.h"
-#include "base/log.h"
-
 namespace ahead::inline wire {
 namespace {
 
@@ -17,29 +14,11 @@ constexpr char kSlash = '+', kEscape = '\\';
 
 std::string spare_name(const TempPlace& place) { return place.path + "/next"; }
 
-Status make_spare_link(const TempPlace& place, const std::string& text) {
+Status replace_with_link(const TempPlace& place, const std::string& path, const std::string& text) {
   const std::string spare = spare_name(place);
   ::unlink(spare.c_str());
-  return ::symlink(text.c_str(), spare.c_str()) < 0 ? system_error(spare) : Status();
-}
-
-Status move_spare_to(const TempPlace& place, const std::string& path) {
-  return ::rename(spare_name(place).c_str(), path.c_str()) < 0 ? system_error(path) : Status();
-}
-
-Status replace_with_link(const TempPlace& place, const std::string& path, const std::string& text) {
-  AHEAD_TRY(make_spare_link(place, text));
-  return move_spare_to(place, path);
-}
-
-bool forget_visits(const std::string& link) {
-  const timespec times[2] = {{}, {.tv_nsec = UTIME_OMIT}};
-  return ::utimensat(AT_FDCWD, link.c_str(), times, AT_SYMLINK_NOFOLLOW) == 0;
-}
-
-bool was_followed(const std::string& link) {
-  struct stat status;
-  return ::lstat(link.c_str(), &status) < 0 || status.st_atime != 0;
+  if (::symlink(text.c_str(), spare.c_str()) < 0) return system_error(spare);
+  return ::rename(spare.c_str(), path.c_str()) < 0 ? system_error(path) : Status();
 }
 
 }  // namespace
@@ -68,31 +47,7 @@ bool TempPlace::is_guarded() const {
   return ::lstat(shown().c_str(), &status) == 0 && S_ISLNK(status.st_mode);
 }
 
-Status TempPlace::leave_ajar() const {
-  AHEAD_TRY(replace_with_link(*this, way(), "hidden"));
-  AHEAD_TRY(make_spare_link(*this, "way"));
-  const std::string link = spare_name(*this);
-  const bool tells = forget_visits(link) && ::access(link.c_str(), F_OK) == 0 &&
-                     was_followed(link) && forget_visits(link);
-  return tells ? move_spare_to(*this, shown()) : Error{EOPNOTSUPP, path + " keeps no access times"};
-}
-
-bool TempPlace::was_visited() const { return was_followed(shown()); }
-
-bool TempPlace::shut(const std::string& gate) const {
-  return replace_with_link(*this, way(), gate) && !was_visited() &&
-         replace_with_link(*this, shown(), gate);
-}
-
 Status TempPlace::open() const {
-  // For a moment `way` and `hidden` would lead to each other, and give a visitor ELOOP. A
-  // descriptor stays with the folder.
-  const Fd folder(::open(hidden().c_str(), O_PATH | O_CLOEXEC));
-  struct stat link;
-  const bool has_been_ajar = ::lstat(way().c_str(), &link) == 0;
-  if (has_been_ajar)
-    std::ignore =
-        replace_with_link(*this, way(), concat("/proc/", ::getpid(), "/fd/", folder.get()));
   if (::renameat2(AT_FDCWD, hidden().c_str(), AT_FDCWD, shown().c_str(), RENAME_EXCHANGE) < 0)
     return system_error("cannot open " + shown());
   // The rest only tidies up: the link that is now called `hidden` leads to the folder as it is,
@@ -100,7 +55,6 @@ Status TempPlace::open() const {
   ::unlink(redo().c_str());
   ::unlink(door().c_str());
   std::ignore = replace_with_link(*this, hidden(), "job");
-  if (has_been_ajar) std::ignore = replace_with_link(*this, way(), "job");
   ::chmod(path.c_str(), S_IRWXU | S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH);
   return {};
 }
@@ -113,7 +67,7 @@ void TempPlace::keep() const {
 
 void TempPlace::clean_up(bool keeps_folder) const {
   // The last three are left if open() was cut short.
-  for (const std::string& file : {hidden(), way(), redo(), door(), spare_name(*this)})
+  for (const std::string& file : {hidden(), redo(), door(), spare_name(*this)})
     ::unlink(file.c_str());
   if (struct stat above;
       keeps_folder || (::lstat(shown().c_str(), &above) == 0 && above.st_mode & S_ISVTX))

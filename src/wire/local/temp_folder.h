@@ -12,12 +12,8 @@
 // any other, which needs neither the job nor the daemon. So locks, FIFOs, mappings and watches
 // there are always the kernel's own. journal/guarded-tmpdir.md says what else was considered.
 //
-// FUSE keeps root out of a user's mount, so while the job runs sudo the folder is left *ajar*:
-//
-//     job -> way -> hidden
-//
-// The kernel sets a link's access time when it is followed. If that of `job` has not moved by the
-// time that `way` leads to the gate again, nobody has come, and so nobody holds anything there.
+// FUSE keeps root out of a user's mount, so a program with privileges gets EACCES at the gate
+// unless the daemon is root's. The job opens the folder first if it gives such a program the path.
 #pragma once
 
 #include <optional>
@@ -47,16 +43,9 @@ struct TempPlace {
   std::string shown() const { return path + "/job"; }
   std::string door() const { return path + "/door"; }
   std::string redo() const { return path + "/redo"; }
-  std::string way() const { return path + "/way"; }
   static constexpr char kFolder[] = "/tmp";  // below either of the first two
 
   bool is_guarded() const;
-  // It fails where a visit would leave no trace, as on a disk that is mounted noatime.
-  Status leave_ajar() const;
-  // While it is ajar.
-  bool was_visited() const;
-  // Puts the link to `gate` back. False if somebody may have come, and then it must be opened.
-  bool shut(const std::string& gate) const;
   // Lets everybody in. Whoever has found the hidden path a moment earlier still gets there.
   Status open() const;
   // Once it is open and the job has ended. Whatever the job has left in its folder stays.

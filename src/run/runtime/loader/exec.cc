@@ -172,8 +172,7 @@ long start_plain(PlainKind listed, Target& target, const char* name, int fd,
                  const char* const* arguments, const char* const* environment) {
   Launch launch;
   launch.program_fd = fd;
-  launch.plain = std::max(
-      listed, carries_privileges(target, fd) ? PlainKind::privileged : PlainKind::ordinary);
+  launch.plain = std::max(listed, PlainKind::ordinary);
   Path& path = launch.name;
   path.assign(name);
   const bool is_own = path.text().starts_with("/proc/") || path.text().starts_with("/dev/fd/");

@@ -7,12 +7,10 @@
 
 namespace ahead::run {
 
-// What a plain program may do that keeps it from the gate to $TMPDIR, from the least to the most.
 enum class PlainKind : uint8_t {
-  none,        // it is no plain program
-  ordinary,    // nothing, as gdb or a 32-bit program
-  privileged,  // it may become root, as sudo
-  sandbox,     // it may leave the gate's mount behind, or bind $TMPDIR's parent, as bwrap
+  none,      // it is no plain program
+  ordinary,  // gdb, sudo or a 32-bit program
+  sandbox,   // it may leave the gate to $TMPDIR behind, or bind that folder's parent, as bwrap
 };
 
 // What the old program leaves for the new one's runtime.

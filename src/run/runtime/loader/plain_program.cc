@@ -97,9 +97,8 @@ long clear_way_to_temp_folder(PlainKind kind, const char* const* arguments,
   const bool starts_inside =
       cwd.ino == Ino::none &&
       (cwd.name.length == 0 || is_below(cwd.name.text(), job().settings.hidden_folder.text()));
-  if (kind == PlainKind::sandbox || starts_inside || is_named_in(arguments, shown))
-    return open_temp_folder();
-  return kind == PlainKind::privileged ? leave_temp_folder_ajar() : 0;
+  const bool opens = kind == PlainKind::sandbox || starts_inside || is_named_in(arguments, shown);
+  return opens ? open_temp_folder() : 0;
 }
 
 // Gives the kernel all that the runtime has kept for the process. It may be run more than once.

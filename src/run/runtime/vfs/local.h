@@ -62,8 +62,6 @@ inline bool may_load_from_outsiders() {
 }
 // Before the job does what may bring outsiders into its $TMPDIR past the guard.
 long open_temp_folder();
-// The same until this process has ended, and for good only if somebody comes meanwhile.
-long leave_temp_folder_ajar();
 // Turns a path that leads by the hidden way to $TMPDIR into the one that programs are to see.
 void show_temp_folder(Path& path);
 // Comes before a use of a folder in this zone. kRestart if the job had first to agree with others

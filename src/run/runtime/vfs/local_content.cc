@@ -289,7 +289,10 @@ long add_held_changes(Target& target) {
     if (!target.has_held_changes) AHEAD_PASS(notice_outsiders(*node, target));
     AHEAD_PASS(observe_file(*node));
     lay_over(*node, target.held, status);
-    if (is_private(target)) node->time_shown_at = node->last_change;
+    if (is_private(target)) {
+      node->time_shown_at = node->last_change;
+      node->was_shown_in_temp_folder = target.zone == Zone::temporary;
+    }
     target.has_held_changes = true;
     // A held name's status comes from the node alone, even after the file's writes have been made.
     target.has_predicted_time |= node->has_new_time() || (target.held && node->saved.version > 0);

@@ -122,23 +122,6 @@ long open_temp_folder() {
   });
 }
 
-long leave_temp_folder_ajar() {
-  if (job().local.temp_state == TempState::open) return 0;
-  constexpr const char* kReason = "an outsider in $TMPDIR";
-  AHEAD_PASS(wait_until_committed(kReason));
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    LocalDisk& local = job().local;
-    process().needs_temp_ajar = true;
-    if (local.temp_state == TempState::open || local.temp_latch == TempLatch::ajar) return 0;
-    if (local.temp_latch == TempLatch::shut) {
-      local.temp_latch = TempLatch::lifting;
-      local.folders_changed++;  // a change of names that was planned as a private one starts over
-      job().wakeups.supervisor = true;
-    }
-    return need_progress(kReason, job().journal.progress);
-  });
-}
-
 void show_temp_folder(Path& path) {
   const std::string_view hidden = job().settings.hidden_folder.text();
   if (hidden.empty() || !is_below(path.text(), hidden)) return;

@@ -40,14 +40,6 @@ bool make_fifos_real() REQUIRES_JOB_LOCK {
   return are_real;
 }
 
-bool is_needed_ajar() REQUIRES_JOB_LOCK {
-  bool is_needed = false;
-  job().processes.for_each([&](const Process& process) {
-    is_needed |= process.needs_temp_ajar && process.state == Process::State::running;
-  });
-  return is_needed;
-}
-
 }  // namespace
 
 std::optional<TempPlace> make_temp_place(const std::string& mount_point) {
@@ -86,7 +78,7 @@ TempGuard::TempGuard(std::optional<TempPlace> place, const std::string& client_f
 
 Status TempGuard::guard(const std::string& client_folder, StreamId stream) {
   const TempPlace& place = *place_;
-  const std::string& gate = gate_ =
+  const std::string gate =
       client_folder + "/" + kGateName + "/" + kGateLinks + "/" + place.gate_name();
   if (struct stat link; ::lstat(gate.c_str(), &link) < 0) return system_error(gate);
   auto log = RedoLog::create(place, stream);
@@ -129,13 +121,7 @@ void TempGuard::hear_knock() {
 
 void TempGuard::advance() {
   keep_if_passed_on();
-  const LocalDisk& local = job().local;
-  if (local.temp_state == TempState::guarded) {
-    if (local.temp_latch == TempLatch::ajar)
-      place_->was_visited() ? hear_knock() : shut_unless_needed();
-    if (local.temp_latch == TempLatch::lifting && is_ready_for_outsiders()) leave_ajar();
-  }
-  if (local.temp_state == TempState::opening && is_ready_for_outsiders()) open();
+  if (job().local.temp_state == TempState::opening && is_ready_for_outsiders()) open();
 }
 
 // Whether all that the job did while it took the folder for private has been made or undone.
@@ -151,37 +137,13 @@ bool TempGuard::is_ready_for_outsiders() {
   return true;
 }
 
-void TempGuard::leave_ajar() {
-  if (!place_->leave_ajar()) return hear_knock();
-  const JobLock lock;
-  job().local.temp_latch = TempLatch::ajar;
-  job().journal.progress.notify();
-}
-
-void TempGuard::shut_unless_needed() {
-  {
-    const JobLock lock;
-    if (is_needed_ajar()) return;
-    job().local.temp_latch = TempLatch::lifting;  // the next sudo waits
-  }
-  if (!place_->shut(gate_)) return hear_knock();
-  const JobLock lock;
-  if (is_needed_ajar()) return;
-  job().local.temp_latch = TempLatch::shut;
-  job().local.folders_changed++;
-}
-
 void TempGuard::keep_fresh() const {
   struct stat link;
   if (job().local.temp_state == TempState::open || ::lstat(place_->shown().c_str(), &link) < 0 ||
       read_clock(CLOCK_REALTIME) - to_time(link.st_mtim) < kLongestUntouched)
     return;
-  // While it is ajar, a new access time would pass for a visit.
-  const timespec now[2] = {
-      {.tv_nsec = job().local.temp_latch == TempLatch::ajar ? UTIME_OMIT : UTIME_NOW},
-      {.tv_nsec = UTIME_NOW}};
-  for (const std::string& path : {place_->door(), place_->redo(), place_->way(), place_->shown()})
-    ::utimensat(AT_FDCWD, path.c_str(), now, AT_SYMLINK_NOFOLLOW);
+  for (const std::string& path : {place_->door(), place_->redo(), place_->shown()})
+    ::utimensat(AT_FDCWD, path.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
 }
 
 void TempGuard::open() {
@@ -191,6 +153,7 @@ void TempGuard::open() {
     abandon_job(opened.error().message);
   const JobLock lock;
   job().local.temp_state = TempState::open;
+  job().overlay.forget_shown_times(Overlay::ShownTimes::in_temp_folder);
   job().local.folders_changed++;
   job().journal.progress.notify();
 }

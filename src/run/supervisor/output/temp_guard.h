@@ -5,9 +5,6 @@
 // is, the folder first counts as any other on local disk, and is opened once the whole journal up
 // to that moment has been made or undone. The outsider then finds what it would have found had it
 // come just after the job's last step.
-//
-// Leaving it ajar begins in the same way. It ends with the last program that needs it, in the
-// folder's being guarded again, or with the first visitor, in its being opened.
 #pragma once
 
 #include <optional>
@@ -53,8 +50,6 @@ class TempGuard {
  private:
   Status guard(const std::string& client_folder, StreamId stream);
   bool is_ready_for_outsiders();
-  void leave_ajar();
-  void shut_unless_needed();
   void open();
   void keep_if_passed_on();
 
@@ -62,7 +57,6 @@ class TempGuard {
   std::optional<RedoLog> log_;
   Fd door_;
   bool is_kept_ = false;
-  std::string gate_;  // the link there
   Position opens_after_ = 0;
   Time handed_back_at_ = 0;
 };
