@@ -3,7 +3,6 @@ import pytest
 from test_inherited_paths_and_stopped_workers import after_a_restart
 
 
-@pytest.mark.known_bug("closing4", controls=("control",))
 @pytest.mark.parametrize("ending", ["kill", "control"])
 def test_an_opened_link_gives_an_inherited_files_path_after_a_restart(lab, ending):
     """P139, P186."""

@@ -11,10 +11,12 @@
 #include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/sealed_pipes.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/file_names.h"
 #include "run/runtime/vfs/inherited.h"
+#include "run/runtime/vfs/inherited_names.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/other_processes.h"
@@ -62,6 +64,7 @@ long get_status(Target& target, unsigned wanted = STATX_BASIC_STATS) {
   AHEAD_PASS(find_status(target, wanted));
   if (target.status.st_dev == job().settings.device)
     target.status.st_dev = job().settings.shown_device;
+  if (is_sealed_pipe(target)) target.status.st_mode = S_IFIFO | kUsualPipeMode;
   return 0;
 }
 
@@ -135,21 +138,6 @@ long read_cwd_link(Path& text) {
   return text.cut_to(length), 0;
 }
 
-// The kernel gives the path of a file on a detached mount without the mount point. That mount knows
-// nothing of later renames either, so the name may be another file's by now.
-[[gnu::noinline]] long add_lost_mount_point(Ino file, Path& text) {
-  Path whole;
-  whole.assign(job().settings.mount.text());
-  if (is_below(text.text(), whole.text())) return 0;
-  Target named;
-  const long result = whole.append(text.text())
-                          ? find(AT_FDCWD, whole.c_str(), AT_SYMLINK_NOFOLLOW, named)
-                          : -ENAMETOOLONG;
-  if (result == kRestart) return result;
-  if (result == 0 && named.in_share && named.inode.ino == file) return text.assign(whole.text()), 0;
-  return set_path_by_inode(text, file), 0;
-}
-
 long read_kernels_link(const Target& link, Path& text) {
   const long length = sys(SYS_readlink, link.path, text.bytes, sizeof text.bytes - 1);
   AHEAD_PASS(depend_on_process(link.proc.pid, link.proc.real_pid) ?: length);
@@ -172,7 +160,7 @@ long read_own_link(const Target& link, Path& text) {
     return link.linked.ino != Ino::none ? path_of(link.linked, text)
                                         : read_kernels_link(link, text);
   if (link.own_link == Target::OwnLink::inherited_file)
-    return read_kernels_link(link, text) ?: add_lost_mount_point(link.linked.ino, text);
+    return read_kernels_link(link, text) ?: correct_inherited_path(link.linked, text);
   const std::optional<RunningProgram> runs = program_of(link.proc.pid);
   if (!runs || runs->ino == Ino::none) {
     const long result = read_program_link(link.proc, text);
@@ -191,6 +179,18 @@ long read_own_link(const Target& link, Path& text) {
   if (link.own_link != Target::OwnLink::none) show_temp_folder(text);
   const size_t size = std::min<size_t>(text.length, buffer.size());
   return give_bytes(buffer.data(), text.bytes, size) ?: static_cast<long>(size);
+}
+
+// A link in /proc that was opened with O_PATH | O_NOFOLLOW reads as it does by its path.
+[[gnu::noinline]] long read_opened_link(int fd, std::span<char> buffer) {
+  Path path;
+  AHEAD_PASS(kernel_path_of(fd, path));
+  Target link;
+  const long found =
+      is_below(path.text(), "/proc") ? find(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, link) : 0;
+  if (found == kRestart) return found;
+  if (found == 0 && link.own_link != Target::OwnLink::none) return read_link(link, buffer);
+  return sys(SYS_readlinkat, fd, "", buffer.data(), buffer.size());
 }
 
 // For a call whose first argument is a path, or else a descriptor.
@@ -265,7 +265,7 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
   AHEAD_PASS(find(base, path, flags, target));
   const FileId id = FileId::of(target.status);
   if (struct stat shown = target.status;
-      !target.in_share && !target.held && !job().sinks.might_have(id) &&
+      !target.in_share && !target.held && !job().sinks.might_have(id) && !is_sealed_pipe(target) &&
       !is_inherited_from_share(descriptor(target.fd)) && !keep_shown_change_time(shown)) {
     AHEAD_PASS(note_look_at_content(target));
     return sys(SYS_statx, target.base, target.path,
@@ -284,6 +284,7 @@ long sys_faccessat2(int base, const char* path, int rights, int flags) {
   AHEAD_PASS(find(base, path, flags, target));
   if (rights == F_OK) return 0;
   if (target.in_share) return require(rights, target);
+  if (is_sealed_pipe(target)) return rights & X_OK ? -EACCES : 0;
   return require_local(rights, target, flags & AT_EACCESS);
 }
 
@@ -297,7 +298,7 @@ long sys_readlinkat(int base, const char* path, char* buffer, int size) {
   if (target.in_share || target.held || target.own_link != Target::OwnLink::none)
     return read_link(target, {buffer, static_cast<size_t>(size)});
   return *path ? sys(SYS_readlinkat, target.base, target.path, buffer, size)
-               : sys(SYS_readlinkat, base, path, buffer, size);
+               : read_opened_link(base, {buffer, static_cast<size_t>(size)});
 }
 
 long sys_getcwd(char* buffer, size_t size) {

@@ -42,7 +42,7 @@ class NameSearch {
     if ((result = try_new_names(file_.name.key)) != -ENOENT) return result;
     Inode now;
     AHEAD_PASS(read_and_guess(file_.ino, Aspect::attributes, now));
-    if (now.links >= 1 && file_.name.links == 1) return try_listing(0);
+    if (now.links == 1 && file_.name.links == 1) return try_listing(0);
     if (used.empty() || now.links >= file_.name.links) return -ENOENT;
     return append_name(used, path_) ?: path_.append(" (deleted)") ? 0 : -ENAMETOOLONG;
   }

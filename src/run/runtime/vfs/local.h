@@ -62,6 +62,8 @@ inline bool may_load_from_outsiders() {
 }
 // Before the job does what may bring outsiders into its $TMPDIR past the guard.
 long open_temp_folder();
+// What the kernel calls an open file, or with AT_FDCWD the working folder.
+long kernel_path_of(int fd, Path& path);
 // Turns a path that leads by the hidden way to $TMPDIR into the one that programs are to see.
 void show_temp_folder(Path& path);
 // Comes before a use of a folder in this zone. kRestart if the job had first to agree with others

@@ -37,19 +37,6 @@ long find_home(FileId id, Home& home) {
   });
 }
 
-long kernel_path_of(int fd, Path& path) {
-  long length;
-  if (fd == AT_FDCWD) {
-    length = sys(SYS_getcwd, path.bytes, kMaxPath);
-    length -= length > 0;
-  } else {
-    set_path_by_descriptor(path, fd);
-    length = sys(SYS_readlink, path.c_str(), path.bytes, kMaxPath - 1);
-  }
-  path.cut_to(std::max(length, 0L));
-  return std::min(length, 0L);
-}
-
 bool prepend_name(Path& path, std::string_view name) {
   const size_t added = name.size() + 1;
   if (path.length + added >= kMaxPath) return false;
@@ -108,6 +95,19 @@ long restore_name(FileId id, Path& text) {
 }
 
 }  // namespace
+
+long kernel_path_of(int fd, Path& path) {
+  long length;
+  if (fd == AT_FDCWD) {
+    length = sys(SYS_getcwd, path.bytes, kMaxPath);
+    length -= length > 0;
+  } else {
+    set_path_by_descriptor(path, fd);
+    length = sys(SYS_readlink, path.c_str(), path.bytes, kMaxPath - 1);
+  }
+  path.cut_to(std::max(length, 0L));
+  return std::min(length, 0L);
+}
 
 long open_temp_folder() {
   if (job().local.temp_state == TempState::open) return 0;

@@ -62,7 +62,7 @@ struct Target {
     cwd,
     executable,
     anothers_file,   // `linked`, or else what the kernel says
-    inherited_file,  // `linked`, which may be open on a former daemon's mount
+    inherited_file,  // `linked`: see inherited_names.h
     descriptor,
     self
   } own_link{};

@@ -1,4 +1,4 @@
-#include "run/runtime/vfs/inherited.h"
+#include "run/runtime/vfs/inherited_names.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/other_processes.h"
 #include "run/runtime/vfs/proc_view.h"
@@ -11,13 +11,6 @@ namespace {
 // Of a name in the folder of one of the job's processes.
 bool is_set_by_outsiders(std::string_view name) {
   return name == "net" || name == "cgroup" || name.starts_with("mount");
-}
-
-// For a link in /proc/PID/fd that is not followed.
-void note_if_mount_may_be_lost(const Descriptor& file, Target& link) {
-  if (!is_inherited_from_share(file) || (job().daemon.restarts == 0 && !is_daemon_away())) return;
-  link.own_link = Target::OwnLink::inherited_file;
-  link.linked = {.ino = ino_on_share(file)};
 }
 
 // Of a path in /proc that is not a process's.
@@ -78,7 +71,7 @@ long Walk::in_own_proc(std::string_view path) {
       target_.own_link = OwnLink::descriptor;
       target_.fd = fd;
     }
-    note_if_mount_may_be_lost(descriptor(fd), target_);
+    note_if_inherited_from_share(descriptor(fd), target_);
   } else if (name == "task") {
     // After a rollback a thread has another id than the one that it knows.
     const Thread* named =
@@ -192,7 +185,7 @@ long Walk::in_anothers_proc(std::string_view path) {
     if (has_runtime && is_descriptor && found == 0) file = SharedFile::of(entry);
     if (!stops && file.ino != Ino::none) return at_shared_file(file, path);
     if (stops) target_.own_link = Target::OwnLink::anothers_file, target_.linked = file;
-    if (stops) note_if_mount_may_be_lost(entry, target_);
+    if (stops) note_if_inherited_from_share(entry, target_);
   }
   return leave_to_kernel();
 }
