@@ -14,6 +14,16 @@ events.modify(file, select.EPOLLOUT), events.unregister(file)"""), *flags)
 
 
 @job_or_waiting
+def test_a_pipe_that_is_reopened_without_close_on_exec_stays_in_its_epoll_set(lab, flags):
+    """P1, P27. Python's own open adds O_CLOEXEC."""
+    lab.client("office").run(guessing_python(lab, """import ctypes
+file, events = ctypes.CDLL(None).open(b"/dev/stdout", os.O_WRONLY), select.epoll()
+events.register(file, 0), os.set_blocking(file, False)
+events.modify(file, select.EPOLLOUT), events.unregister(file)
+assert os.get_blocking(1)"""), *flags)
+
+
+@job_or_waiting
 def test_a_reopened_fifo_that_is_made_nonblocking_tells_of_its_end(lab, flags):
     """P1, P15. An event loop would wait for ever."""
     os.mkfifo(fifo := lab.scratch / "fifo")

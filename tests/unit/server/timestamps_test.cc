@@ -69,7 +69,8 @@ struct TimestampsTest : Rig {
     set_time(seconds, error);
   }
 
-  const Ino source = ann.new_ino(), other = ann.new_ino(), log = ann.new_ino(), object = bob.new_ino();
+  const Ino source = ann.new_ino(), other = ann.new_ino(), log = ann.new_ino(),
+            object = bob.new_ino();
 };
 
 TEST_F(TimestampsTest, AnEditThatNobodyHasOvertakenKeepsItsTime) {

@@ -60,20 +60,8 @@ long set_cloexec(int fd, bool cloexec) {
 // nonblocking.
 long set_flags(int fd, int flags) {
   const long now = descriptor(fd).was_reopened ? ops_of(fd).get_flags(fd) : flags;
-  if (now < 0 || !((now ^ flags) & O_NONBLOCK)) return ops_of(fd).set_flags(fd, flags);
-  Path path;
-  path.assign("/dev/fd/"), path.append(Decimal(fd));
-  const int access = static_cast<int>(now & O_ACCMODE);
-  const long fresh =
-      sys_openat(AT_FDCWD, path.c_str(), access | O_NOCTTY | (flags & O_NONBLOCK), 0);
-  // A pipe whose readers have gone cannot be opened so, and no write to it blocks.
-  if (fresh == -ENXIO) return ops_of(fd).set_flags(fd, flags);
-  AHEAD_PASS(fresh);
-  const int cloexec = descriptor(fd).cloexec ? O_CLOEXEC : 0;
-  const long moved =
-      retry_on_restart([&] { return sys_dup3(static_cast<int>(fresh), fd, cloexec); });
-  retry_on_restart([&] { return sys_close(static_cast<int>(fresh)); });
-  return moved < 0 ? moved : ops_of(fd).set_flags(fd, flags);
+  if (now >= 0 && (now ^ flags) & O_NONBLOCK) AHEAD_PASS(give_own_description(fd));
+  return ops_of(fd).set_flags(fd, flags);
 }
 
 // Asks whether two descriptors have one description, or whether open() created the file. The kernel
@@ -147,6 +135,29 @@ long sys_close_range(unsigned first, unsigned last, unsigned flags) {
     if (flags && descriptor(fd) != Descriptor{}) descriptor(fd).cloexec = true;
   }
   return 0;
+}
+
+long give_own_description(int fd) {
+  if (!descriptor(fd).was_reopened) return 0;
+  const long now = ops_of(fd).get_flags(fd);
+  AHEAD_PASS(now);
+  Path path;
+  path.assign("/dev/fd/"), path.append(Decimal(fd));
+  // With these flags sys_openat() makes no duplicate, and a FIFO's open waits for no partner.
+  const bool is_pipe =
+      descriptor(fd).kind == Descriptor::Kind::pipe || S_ISFIFO(descriptor(fd).stream_type);
+  const int other = O_CLOEXEC | O_NOCTTY | (is_pipe || !(now & O_NONBLOCK) ? O_NONBLOCK : 0);
+  const long fresh =
+      sys_openat(AT_FDCWD, path.c_str(), static_cast<int>(now & O_ACCMODE) | other, 0);
+  // A pipe whose readers have gone cannot be opened so, and no write to it blocks.
+  if (fresh == -ENXIO) return descriptor(fd).was_reopened = false, 0;
+  AHEAD_PASS(fresh);
+  const int cloexec = descriptor(fd).cloexec ? O_CLOEXEC : 0;
+  const long moved =
+      retry_on_restart([&] { return sys_dup3(static_cast<int>(fresh), fd, cloexec); });
+  retry_on_restart([&] { return sys_close(static_cast<int>(fresh)); });
+  AHEAD_PASS(moved);
+  return retry_on_restart([&] { return ops_of(fd).set_flags(fd, static_cast<int>(now)); });
 }
 
 long sys_dup(int fd) { return sys_fcntl(fd, F_DUPFD, 0); }

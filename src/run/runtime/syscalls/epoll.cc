@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/hand_over.h"
+#include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/poll.h"
@@ -214,6 +215,8 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
   if (is_kernel_table(fd) && !epoll_refuses(fd))
     AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
   if (is_file(fd) || (descriptor(fd).kind == Kind::harmless && !is_random(fd))) return -EPERM;
+  // A set holds the description, and would lose it if a later F_SETFL had to replace that.
+  if (operation == EPOLL_CTL_ADD) AHEAD_PASS(give_own_description(fd));
   AHEAD_PASS(hand_over_epoll(fd));
   if (operation != EPOLL_CTL_DEL && readable(event) && event->events & EPOLLEXCLUSIVE) {
     AHEAD_PASS(hand_over_epoll(epoll));

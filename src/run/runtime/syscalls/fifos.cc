@@ -2,6 +2,7 @@
 
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/sealed_pipes.h"
 #include "run/runtime/vfs/local.h"
 
 namespace ahead::run {
@@ -117,7 +118,7 @@ long await_partner(int fd, Description& end) {
 }  // namespace
 
 long open_own_fifo(Target& target, int flags) {
-  if (target.in_share) return kUseMount;
+  if (target.in_share || is_sealed_pipe(target)) return kUseMount;
   const FileId id = FileId::of(target.status);
   const int access = flags & O_ACCMODE, path_flags = O_PATH | O_CLOEXEC;
   if (access == O_ACCMODE) return -EINVAL;

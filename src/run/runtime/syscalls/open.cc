@@ -9,6 +9,7 @@
 #include "run/runtime/syscalls/fifos.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/sealed_pipes.h"
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/vfs/file_names.h"
 #include "run/runtime/vfs/local.h"
@@ -83,6 +84,7 @@ long open_outside(Target& target, int flags, mode_t mode) {
   AHEAD_PASS(wait_until_files_committed("opening a FIFO or device"));
   program().touches_outside = true;
   if (is_control_file(target)) program().note_untracked_state();
+  if (is_sealed_pipe(target)) sys(SYS_fchmodat, target.base, target.path, kUsualPipeMode);
   OwnedFd opened(call_outside(syscall_args(SYS_openat, target.base, target.path, flags, mode)));
   if (opened.get() >= 0 && target.kernel_follows && S_ISFIFO(target.status.st_mode)) {
     AHEAD_PASS(make_reopened_pipe_real(static_cast<int>(opened.get()), target.status.st_ino));

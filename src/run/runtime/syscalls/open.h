@@ -14,6 +14,9 @@ long sys_close_range(unsigned first, unsigned last, unsigned flags);
 long sys_dup(int fd);
 long sys_dup2(int fd, int as);
 long sys_dup3(int fd, int as, int flags);
+// An open of /dev/stdout or its like may have been answered by a duplicate. This opens the file for
+// real, under the same number, before anything comes to depend on the description.
+long give_own_description(int fd);
 long sys_fcntl(int fd, int command, long argument);
 long sys_ioctl(int fd, unsigned request, long argument);
 

@@ -15,6 +15,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/own_connections.h"
+#include "run/runtime/syscalls/sealed_pipes.h"
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/held.h"
@@ -161,6 +162,7 @@ long copy_bytes_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
 }
 
 long move_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
+  if (pipe.kind == Kind::pipe) unseal_pipe(fd);
   if (pipe.capacity != kPipeBytes) sys(SYS_fcntl, fd, F_SETPIPE_SZ, pipe.capacity);
   if (pipe.unread() == 0) return 0;
   AHEAD_PASS(pipe.kind == Kind::counter ? copy_count_into_kernel(fd, pipe)
@@ -323,6 +325,7 @@ long sys_pipe2(int* ends, int flags) {
   } else {
     struct stat real;
     AHEAD_PASS(sys(SYS_fstat, made[0], &real));
+    AHEAD_PASS(seal_pipe(made[0]));
     AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
       from.shared =
           &Description::open(actor(), process(), {.flags = O_RDONLY | (flags & O_NONBLOCK)});

@@ -137,7 +137,7 @@ long read_and_guess_locked(Ino ino, Aspect aspect, Inode& inode) {
   Overlay::Node* node = job().overlay.find(ino);
   if (node && aspect != Aspect::access) node->version_seen = true;
   if (node && aspect == Aspect::attributes && node->time_shown_at <= node->last_change &&
- may_use_times_shown())
+      may_use_times_shown())
     node->time_shown_at = job().journal.tick();
   return guess_locked({.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)},
                       stamp_for(node, aspect));

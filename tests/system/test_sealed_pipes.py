@@ -1,0 +1,34 @@
+"""A pipe whose bytes pass through a job's memory is closed to outsiders: see runtime/syscalls/sealed_pipes.h."""
+import os
+import subprocess
+
+import pytest
+from harness import BIN, local
+
+# Without these, root is bound by a mode as any owner is.
+AS_OWNER = "setpriv --bounding-set=-dac_override,-dac_read_search" if os.geteuid() == 0 else ""
+USES = {
+    "status": "echo | { stat -L -c %A /dev/stdin /proc/$BASHPID/fd/0; stat -c %A -; find -L /dev/stdin -printf %m; }",
+    "rights": "echo | { for right in r w x; do /bin/test -$right /dev/stdin && echo $right; done; :; }",
+    "substitution": "diff <(echo one) <(echo one) && cat <(echo two) && echo three | tee /dev/stdout | cat",
+    "reopened": "echo text | dd if=/dev/stdin iflag=nofollow,nonblock count=0 2>/dev/null; echo text | sort /dev/fd/0",
+    "a parent's": "echo text | { cat /proc/$BASHPID/fd/0 </dev/null; :; }",
+    "a plain program's": "echo text | strace -o /dev/null sh -c 'stat -L -c %a /dev/stdin; cat /dev/stdin'",
+    "own mode": "echo | { chmod 640 /dev/stdin; stat -L -c %a /dev/stdin; strace -o /dev/null stat -L -c %a /dev/stdin; }"}
+
+
+@pytest.mark.parametrize("use", USES)
+def test_the_job_itself_meets_no_seal(lab, use):
+    (lab.scratch / "script").write_text(USES[use].replace("/proc/$BASHPID", "/proc/$p").replace("{ ", "{ p=$BASHPID; "))
+    expected = local(f"{AS_OWNER} bash {lab.scratch}/script", lab.scratch).output
+    assert lab.client("client", "10ms").plain(f"{AS_OWNER} {BIN}/ahead run -- bash {lab.scratch}/script").output == expected != ""
+
+
+@pytest.mark.parametrize("redirection", ["<", ">"])
+def test_an_outsider_is_refused_a_pipe_that_the_kernel_does_not_serve(lab, redirection):
+    """P1. A reader would find it empty, and a writer would not keep the job's reader from its end."""
+    job = lab.client("client").start_plain(
+        f"{AS_OWNER} {BIN}/ahead run -- bash -c 'exec 3<&0; sleep 0 | {{ echo $BASHPID; read -u 3; }}'", stdin=subprocess.PIPE)
+    opener = local(f"{AS_OWNER} sh -c ': {redirection}/proc/{int(job.read_line())}/fd/0'", lab.scratch, status=None)
+    job.tell(), job.finish()
+    assert "Permission denied" in opener.errors
