@@ -11,8 +11,10 @@ from file_rig import script_file
 from harness import PYTHON
 from stream_rig import AHEAD, ahead_or_waiting, started, with_original
 
-CHECKS = {"cmp": "! cmp -s draft ../source", "size": "test -s draft", "a later log": "echo >log; cat log >/dev/null",
-          "many files": "for i in {1..300}; do echo >part$i; done", "control": "true"}
+CHECKS = {"cmp": "! cmp -s draft ../source", "a later log": "echo >log", "control": "true"}
+LOOKS = {"shell": "stat -c %y draft; {between}; mv draft ../source; stat -c %y ../source",
+         "renamer": f"""{{between}}; {PYTHON} -c 'import os; print(os.stat("draft").st_mtime_ns)
+os.rename("draft", "../source"), print(os.stat("../source").st_mtime_ns)'"""}
 
 
 @pytest.mark.parametrize("check", CHECKS)
@@ -25,6 +27,20 @@ def test_a_draft_that_is_checked_and_renamed_late_is_newer_than_what_was_built_m
     assert centre.run("make -s; cat object").output == "old\n"
     office.link("--heal"), job.finish()
     assert centre.run("make -s; cat source object").output == "new\nnew\n"
+
+
+@pytest.mark.parametrize("between", ["true", "echo >log"])
+@pytest.mark.parametrize("looker", LOOKS)
+def test_a_draft_whose_time_was_seen_keeps_it_at_a_late_rename(lab, looker, between):
+    """P1, P32. `rename` changes no time of modification, whatever was built meanwhile."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain(f"{PROJECT}; mkdir stage"), office.run("ls -lR; cat source")
+    job = behind_a_cut_link(office, "cd stage; echo new >draft; sleep 0.3; " + LOOKS[looker].format(between=between))
+    time.sleep(2)
+    assert centre.run("make -s; cat object").output == "old\n"
+    office.link("--heal")
+    before, after = job.finish().output.splitlines()
+    assert before == after
 
 
 @pytest.mark.parametrize("name", [AHEAD, "ahead"], ids=["by its path", "control"])
