@@ -35,7 +35,7 @@ against 79 s at f3797b30, on a busy machine. It is not known how much of that is
 and [stalled on small numbers](a-locked-files-stores-were-saved-byte-by-byte.md). Saving the locked ranges whole and comparing the rest was weighed, but not built: all three would stay for stores outside those ranges.
 No comparison tells a byte that was left alone from one that was stored with its old value. Leaving out only the ranges that other machines have locked may work, but the mount is not told of them.
 
-**What remains.** In the two cases that have no mark or no conflict, stores to one page from two machines can undo each other. An election within those 10 s forgets the loss.
+**What remains.** In the two cases that have no mark or no conflict, stores to one page from two machines can undo each other.
 
 **What was weighed.** Marking the lock at the first page does nothing if both machines lock before either maps. FUSE tells of no `mmap`, and a READ that took a lock would hold a page for which another taker's drop waits.
 

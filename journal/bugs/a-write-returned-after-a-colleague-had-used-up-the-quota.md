@@ -16,9 +16,8 @@ If a write is refused at `close` all the same, for a quota or a full disk, the n
 **What the first fix widened.** A caller that was killed while its write waited was let go at once, and the write could land on a later save after an outage. That had needed a nearly full quota, and now needed only a quota.
 Such a caller now leaves its write behind as it would at a `close`.
 
-**What remains.** A shell still goes on, and may remove an original, if the quota is newer than the client's last verdict, or the disks' reserve is half spent before the client hears that they are full, or a colleague takes over
-64 MiB during the last writes of a run. Only a round trip for every write would end that.
+**Later.** A write that has returned may [overdraw a quota](../overdrafts.md).
 
-**Other ways.** To let returned writes overdraw the quota would break its promise, and any client can claim that a write has returned.
+**What remains.** A shell still goes on if the disks' reserve cannot take the write, or beyond the overdraft. That [cannot be fixed](../cannot-fix/rest2.md).
 
-**Test.** `tests/system/test_writes_beside_a_colleagues_quota.py`. One case of its last test is the expected failure.
+**Test.** `tests/system/test_writes_beside_a_colleagues_quota.py`. The expected failure is the last test of `tests/system/test_writes_to_a_full_share.py`.

@@ -7,7 +7,7 @@ import time
 import pytest
 from cut_link_rig import PROJECT, behind_a_cut_link, python_program
 from file_rig import script_file
-from harness import BIN, PYTHON, ahead, eventually
+from harness import BIN, PYTHON, eventually
 
 # Removes the file once `cat` has succeeded. With a pause it asks every so often whether that has ended, as a script does that
 # shows progress.
@@ -23,8 +23,7 @@ if child.wait() == 0: os.remove(sys.argv[1])
 @pytest.mark.parametrize("pause", [1.5, 0], ids=["polls", "control"])
 def test_a_parent_that_hears_late_of_its_childs_end_removes_nothing_before_the_output_is_saved(lab, pause):
     """P22, P23, P20. A script starts `cat original`, polls for its end, and removes the original. Standard output is on the
-    share, where the quota refuses it. The archive's group is paused, so that the poll comes between the verdict and the
-    saving."""
+    share. The archive's group is paused, so that the poll comes between the verdict and the saving."""
     centre = lab.client("centre")
     lab.volume("create", "archives", group=2)
     office = lab.client("office", "80ms")
@@ -33,11 +32,11 @@ def test_a_parent_that_hears_late_of_its_childs_end_removes_nothing_before_the_o
     script = f"touch archives/stamp; exec {PYTHON} {script_file(lab, ARCHIVER)} original {pause}"
     job = office.start_plain(f"exec {BIN}/ahead run -- bash -c '{script}' >archives/all", stdin=subprocess.PIPE)
     eventually(lambda: "ready" in job.errors), time.sleep(1)
-    ahead(f"quota set {lab.folder} archives 4KiB")
-    lab.server(2, "pause"), job.tell(), time.sleep(4), lab.server(2, "resume")
-    job.finish(None, timeout=60), time.sleep(1)
-    assert "quota" in job.errors
-    assert (centre.mount / "original").exists(), f"the archive has {(centre.mount / 'archives/all').stat().st_size} bytes"
+    lab.server(2, "pause"), job.tell(), time.sleep(4)
+    is_kept = (centre.mount / "original").exists()
+    lab.server(2, "resume"), job.finish(timeout=60)
+    assert is_kept
+    centre.plain("test ! -e original && seq 20000 | cmp - archives/all")
 
 
 @pytest.mark.parametrize("pause", [1, 0], ids=["polls", "control"])

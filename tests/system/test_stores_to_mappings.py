@@ -87,11 +87,13 @@ def test_syncing_a_mapped_file_saves_a_siblings_stores(lab, call):
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("flags", [(), ("--wait",)], ids=["ahead", "control"])
 def test_a_jobs_fsync_waits_for_what_others_on_its_machine_have_written(lab, flags):
-    """P2, P40: so the original stays while the copy's writes are unsaved, and when the quota refuses them."""
+    """P2, P40: so the original stays while the copy's writes are unsaved, and when the quota refuses them.
+
+    The copy has been removed, so the whole of it counts, which is more than a write may overdraw."""
     centre = lab.client("centre")
     lab.volume("create", "archives", group=2)
     office = lab.client("office", "80ms")
-    centre.plain("seq 20000 >original; : >archives/copy")
+    centre.plain("seq 20000 >original; fallocate -l 2G archives/copy")
     writer = office.start_plain(
         (
             f"exec 3>>archives/copy; {PAUSE}; exec {PYTHON} -c \"import os, time\n"
@@ -104,15 +106,13 @@ copy = os.open("archives/copy", os.O_RDONLY)
 print("ready", flush=True), sys.stdin.readline()
 os.fsync(copy), os.remove("original")'""", *flags, stdin=subprocess.PIPE)
     assert writer.read_line() == job.read_line() == "ready\n"
-    ahead(f"quota set {lab.folder} archives 4KiB")
+    office.plain("rm archives/copy"), ahead(f"quota set {lab.folder} archives 4KiB")
     lab.server(2, "pause"), writer.tell()
     assert writer.read_line() == "written\n"
     job.tell(), time.sleep(4)
     was_kept = (centre.mount / "original").exists()
     lab.server(2, "resume"), job.finish(None, timeout=60), time.sleep(2)
-    assert (
-        was_kept and (centre.mount / "original").exists()
-    ), f"status {job.status}; the copy has {(centre.mount / 'archives/copy').stat().st_size} bytes"
+    assert was_kept and (centre.mount / "original").exists(), f"status {job.status}"
 
 
 @pytest.mark.parametrize("ending", ["stop", "kill", "control"])
@@ -168,15 +168,16 @@ view.close(), os.unlink("source")"""))
 
 
 def test_a_jobs_fsync_tells_of_writes_that_the_mount_has_lost_since_it_opened_the_file(lab):
+    """The copy has been removed, so the whole of it counts, which is more than a write may overdraw."""
     office = lab.client("office")
-    office.plain("seq 20000 >original; : >copy")
-    writer = office.start_plain(pausing_python(lab, """data, copy = open("original", "rb").read(), os.open("copy", os.O_WRONLY)
+    office.plain("seq 20000 >original; fallocate -l 2G copy")
+    writer = office.start_plain(pausing_python(lab, """data, copy = open("original", "rb").read(), os.open("copy", os.O_WRONLY | os.O_APPEND)
 pause(), os.write(copy, data), pause()
 try: os.fsync(copy)
 except OSError: pause()"""), stdin=subprocess.PIPE)
     assert writer.read_line() == "ready\n"
     job = start_ready(office, pausing_python(lab, 'copy = os.open("copy", 0)\npause(), os.fsync(copy), os.remove("original")'))
-    office.link("--cut"), ahead(f"quota set {lab.folder} / 4KiB"), writer.tell()
+    office.plain("rm copy"), office.link("--cut"), ahead(f"quota set {lab.folder} / 4KiB"), writer.tell()
     assert writer.read_line() == "ready\n"
     office.link("--heal"), writer.tell()
     assert writer.read_line() == "ready\n"

@@ -31,15 +31,17 @@ def test_a_lock_passes_on_though_its_holders_parent_has_logged_to_a_group_that_i
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("first", ["bystander", "control"])
 def test_of_two_holders_the_one_whose_write_was_lost_is_told_at_its_unlock(lab, first):
-    """Two programs lock a byte each of one file. One writes to another file, and a new quota refuses that."""
+    """Two programs lock a byte each of one file. One writes to another file, and a new quota refuses that.
+
+    That file has been removed, so the whole of it counts, which is more than a write may overdraw."""
     office = lab.client("office", **STREAMS)
-    office.plain("touch lock data")
+    office.plain("touch lock; fallocate -l 2G data")
     writer, bystander = (office.start_plain(ASK, stdin=subprocess.PIPE) for _ in range(2))
     for byte, program in enumerate([writer, bystander]):
         ask(program, f'os.lseek(os.dup2(os.open("lock", os.O_RDWR), 9), {byte}, 0)')
         assert ask(program, "os.lockf(9, os.F_LOCK, 1)") == "None"
-    data = ask(writer, 'os.open("data", os.O_WRONLY)')
-    office.link("--cut")
+    data = ask(writer, 'os.open("data", os.O_WRONLY | os.O_APPEND)')
+    office.plain("rm data"), office.link("--cut")
     assert ask(writer, f'os.write({data}, b"x" * 100000)') == "100000"
     ahead(f"quota set {lab.folder} / 1KiB"), office.link("--heal")
     order = [bystander, writer] if first == "bystander" else [writer, bystander]

@@ -22,9 +22,7 @@ def test_a_clients_first_write_fails_in_a_volume_that_is_full(lab):
     assert lab.client("ann", rtt="200ms").plain("printf %999s x >>log || echo refused").output == "refused\n"
 
 
-@pytest.mark.known_bug("rest2", controls=["renames"])
-@pytest.mark.parametrize("then", ["mv draft results", "rm results"], ids=["renames", "removes"])
-def test_a_script_destroys_nothing_after_a_write_that_only_close_has_refused(lab, then):
+def test_a_write_that_has_returned_is_saved_beyond_a_new_quota_and_the_next_is_refused(lab):
     """P2, P82. The client has not heard that the volume has been given a quota."""
     ann = lab.client("ann", settings=["syncfs_may_miss_writes = true"])
     ann.plain("echo precious >results")
@@ -32,8 +30,9 @@ def test_a_script_destroys_nothing_after_a_write_that_only_close_has_refused(lab
     draft = ask(script, 'os.open("draft", os.O_WRONLY | os.O_CREAT)')
     ann.link("--cut"), ahead(f"quota set {lab.folder} / 1KiB")
     assert ask(script, f'os.write({draft}, b"precious" * 100)') == "800"
-    ann.link("--heal"), script.finish(), ann.plain(then, status=None)
-    assert "precious" in ann.plain("cat *").output
+    ann.link("--heal"), script.finish()
+    assert ann.plain("printf %999s x >>draft || echo refused").output == "refused\n"
+    assert lab.client("bob").plain("cat draft").output == "precious" * 100
 
 
 def test_a_waiting_write_whose_caller_is_killed_in_an_outage_lands_on_no_later_save(lab):

@@ -87,3 +87,20 @@ def test_a_write_that_returned_before_the_client_heard_of_the_full_disk_is_kept(
     kept = {"saved": (bob.mount / "draft").read_text(),
             "set aside": "".join(file.read_text() for file in ann.folder.glob("state/set-aside/*"))}
     assert kept == {"saved": "", "set aside": "", outcome: "text"}
+
+
+@pytest.mark.known_bug("rest2", controls=["control"])
+@pytest.mark.parametrize("writing", ["plain", "control"])
+def test_a_write_that_has_returned_is_saved_though_the_servers_disk_has_filled(lab, writing):
+    """P2. Only `close` can report the refusal, and a shell ignores that. The control waits for the servers, with O_DSYNC."""
+    disks = OwnDisks(lab, {1: 400})
+    ann, bob = lab.client("ann", settings=["syncfs_may_miss_writes = true"]), lab.client("bob")
+    program = ann.start_plain(ASK, stdin=subprocess.PIPE)
+    draft = ask(program, f'os.open("draft", os.O_WRONLY | os.O_CREAT | {"os.O_DSYNC" if writing == "control" else 0})')
+    ann.link("--cut"), disks.fill(1, leaving=40 * MIB), await_refusal(bob)
+    program.tell(f'os.write({draft}, b"precious")\n')
+    if writing == "control":
+        ann.link("--heal")
+    has_returned = program.read_line() == "8\n"
+    ann.link("--heal"), program.finish()
+    assert not has_returned or bob.plain("cat draft").output == "precious"

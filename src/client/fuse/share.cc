@@ -109,7 +109,8 @@ void Share::learn_of_quota(Ino file) {
   if (const Result<Verdict> verdict = submit(std::move(steps)).get()) note_quota(file, *verdict);
 }
 
-std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Expires expires) {
+std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Expires expires,
+                                           bool has_returned) {
   auto promise = std::make_shared<std::promise<Result<Verdict>>>();
   auto future = promise->get_future();
   auto stream = take_stream();
@@ -119,6 +120,7 @@ std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Expi
   }
   Batch batch = stream->next(std::move(steps), std::move(guards));
   batch.expires = expires;
+  batch.has_returned = has_returned;
   client_.submit(std::move(batch), [this, promise, stream = *stream](Result<Verdict> verdict) {
     if (verdict) {
       if (!verdict->inodes.empty()) note_quota(verdict->inodes.back().ino, *verdict);

@@ -97,8 +97,9 @@ class Share {
   // Asks, unless the mount has heard of that volume.
   void learn_of_quota(Ino file);
 
-  // Sends one batch, in no order with any other.
-  std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {}, Expires expires = {});
+  // Sends one batch, in no order with any other. See Batch::has_returned.
+  std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {}, Expires expires = {},
+                                      bool has_returned = false);
   // How long a change has to reach the sequencer at its first try.
   std::chrono::nanoseconds first_life() const;
   // For a change to this inode's volume.

@@ -167,7 +167,7 @@ Result<size_t> send(Share& share, Inode file, std::span<const SpooledWrite> writ
     }
     if (steps.count() == 1) return next;
     note(Kind::resending, writes[next - 1].record, time, {});
-    const Result<Verdict> verdict = share.submit(std::move(steps)).get();
+    const Result<Verdict> verdict = share.submit(std::move(steps), {}, {}, true).get();
     AHEAD_TRY(verdict);
     // The change may be the old daemon's own batch, which has arrived after all.
     if (!passed(*verdict) && saved == 0 && first_error(*verdict) == 0) return Error{EAGAIN};

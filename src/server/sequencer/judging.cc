@@ -20,8 +20,8 @@ struct Sequencer::Trial {
         stamper(all.timestamps_, caller, batch.stream,
                 all.warnings_.foretold_time({batch.stream, &caller})),
         date_check(all.backdating_, batch, attempt.admission.date, attempt.admission.alive_at),
-        transaction(state, stamper, date_check, all.long_writes_, all.lock_turns_, all.wall_turns_,
-                    caller, batch, all.disk_full_,
+        transaction(state, stamper, date_check, all.long_writes_, all.lock_turns_,
+                    all.lost_mappings_, all.wall_turns_, caller, batch, all.disk_full_,
                     all.disk_full_ && all.state_.log().has_spent_reserve()) {}
   Trial(const Trial&) = delete;
   ~Trial() { state.undo(); }

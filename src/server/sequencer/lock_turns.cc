@@ -1,7 +1,6 @@
 #include "server/sequencer/lock_turns.h"
 
 #include "server/sequencer/long_writes.h"
-#include "server/sequencer/mapped_locks.h"
 #include "wire/protocol/silent_keeper.h"
 
 namespace ahead::server {
@@ -11,8 +10,6 @@ namespace {
 constexpr Time kWaitThatEarnsATurn = kSecond;
 // A job asks again after half a second and a round trip.
 constexpr Time kPatienceForWaiter = 2 * kSecond;
-// By then every waiter has asked again, even over a bad link.
-constexpr Time kRefusalsAfterLostMapping = 10 * kSecond;
 constexpr Time kLongestClose = 3 * kSecond;
 // A keeper's answer may be queued behind a large write on a slow link, and one that has died keeps
 // the lock until `lock_lease` is over. A refusal before then would name a lock that nobody holds.
@@ -75,7 +72,7 @@ int LockTurns::refuse(uint32_t uid, const Mutation& request, const Lock& wanted,
   }
   const auto found = files_.find(request.ino);
   if (found == files_.end() || held.stream == wanted.stream) return EAGAIN;
-  auto& [waiters, closing_until, deferred_until, recalled_at, contended_until, lost_until, payer] =
+  auto& [waiters, closing_until, deferred_until, recalled_at, contended_until, payer] =
       found->second;
   const auto closing = closing_until.find(held.stream);
   if (closing == closing_until.end() || closing->second <= now_) return EAGAIN;
@@ -119,31 +116,18 @@ void LockTurns::note_unlock(Ino file, const Lock& range) {
                 [&](const Waiter& waiter) { return is_same_owner(waiter.wanted, range); });
 }
 
-void LockTurns::note_lost_mapping(uint32_t uid, Ino file) {
-  turns_for(uid, file).lost_until = now_ + kRefusalsAfterLostMapping;
-}
-
-bool LockTurns::would_join_lost_mapping(const Mutation& request, const Lock& wanted) const {
-  if (!request.has(Mutation::kWaits) || wanted.exclusive || is_marked(wanted) ||
-      !is_on_part(wanted))
-    return false;
-  const auto found = files_.find(request.ino);
-  return found != files_.end() && now_ < found->second.lost_until;
-}
-
 void LockTurns::tick(Time now) {
   now_ = now;
   if (now < next_sweep_) return;
   next_sweep_ = now + kSecond / 10;
   absl::erase_if(files_, [&](auto& file) {
-    auto& [waiters, closing_until, deferred_until, recalled_at, contended_until, lost_until,
-           payer] = file.second;
+    auto& [waiters, closing_until, deferred_until, recalled_at, contended_until, payer] =
+        file.second;
     std::erase_if(waiters,
                   [&](const Waiter& one) { return now - one.last_asked > kPatienceForWaiter; });
     absl::erase_if(closing_until, [&](const auto& one) { return one.second <= now; });
     if (closing_until.empty()) deferred_until.clear();
-    const bool is_over =
-        waiters.empty() && closing_until.empty() && std::max(contended_until, lost_until) <= now;
+    const bool is_over = waiters.empty() && closing_until.empty() && contended_until <= now;
     if (is_over) counts_[payer]--;
     return is_over;
   });

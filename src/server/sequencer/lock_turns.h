@@ -35,10 +35,6 @@ class LockTurns {
                         const std::vector<Lock>& locks);
   void note_closing(uint32_t uid, Ino file, StreamId holder, Time within);
   void note_unlock(Ino file, const Lock& range);
-  // One who waits for a shared lock before mapping a file takes it that the holder has left the
-  // file in order, as LMDB does. If the holder's stores are lost, it has to fail and start again.
-  void note_lost_mapping(uint32_t uid, Ino file);
-  bool would_join_lost_mapping(const Mutation& request, const Lock& wanted) const;
   void tick(Time now);
 
  private:
@@ -50,7 +46,7 @@ class LockTurns {
     std::vector<Waiter> waiters;  // the first has waited longest
     absl::flat_hash_map<StreamId, Time> closing_until;
     absl::flat_hash_map<StreamId, Time> deferred_until;  // however many closes follow
-    Time recalled_at = 0, contended_until = 0, lost_until = 0;
+    Time recalled_at = 0, contended_until = 0;
     uint32_t payer = 0;
   };
 

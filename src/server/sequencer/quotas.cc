@@ -11,6 +11,8 @@ namespace {
 // Half of what a row can hold, so that files of 256 TiB, which `fallocate` makes at once, cannot
 // overflow it.
 constexpr int64_t kMostUsageBytes = INT64_MAX / 2;
+// An older sequencer would drop UsageRow::overdrawn.
+constexpr FormatVersion kOverdraftVersion = 13;
 
 UsageRow& change_usage(StateCache& state, QuotaId id) {
   std::optional<UsageRow>& row = state.change(usage_key(id));
@@ -67,7 +69,8 @@ void UsageMeter::note(const Inode& before, const Inode& after) {
   const bool grows_unnamed = after.links == 0 && allocated_bytes(after) > allocated_bytes(before);
   if ((old_bytes == new_bytes && !changes_hands && !grows_unnamed) || !is_counting()) return;
   // A removed file is not counted, but a runaway program's temporary file must still be stopped.
-  if (grows_unnamed) return require_room(after.uid, static_cast<int64_t>(allocated_bytes(after)));
+  if (grows_unnamed)
+    return require_room(after.uid, static_cast<int64_t>(allocated_bytes(after)), false);
 
   const bool was_counted = old_bytes > 0, is_counted = new_bytes > 0;
   if (before.has_xattrs && (changes_hands || was_counted != is_counted)) {
@@ -134,10 +137,31 @@ int64_t UsageMeter::xattr_bytes(const Inode& inode) {
   return row ? std::ssize(row->bytes) : 0;
 }
 
-void UsageMeter::require_room(uint32_t uid, int64_t bytes) {
+// The bound is on what has been overdrawn and not on the usage, since a new limit may be far below
+// that already.
+bool UsageMeter::overdraw(uint32_t uid, uint64_t bytes, bool is_charged) {
+  if (!has_returned_ || state_.find(share_key())->cluster_version() < kOverdraftVersion)
+    return false;
+  const auto draw_on = [&](QuotaId id, const std::optional<Allowance>& allowance) {
+    if (!allowance || bytes <= allowance->room) return true;
+    UsageRow& row = change_usage(state_, id);
+    const uint64_t used = std::max<int64_t>(row.bytes, 0);
+    const uint64_t beyond = used - std::min(used, allowance->limit);
+    const uint64_t overdrawn = std::min(row.overdrawn, beyond) + bytes - allowance->room;
+    if (is_charged) row.overdrawn = overdrawn;  // which is undone if the batch fails
+    return overdrawn <= kMaxOverdraftBytes;
+  };
+  const UsageRow* const own = state_.find(usage_key(QuotaId{uid}));
+  return (!is_held_to_quota_of(uid) ||
+          draw_on(QuotaId{uid}, allowance_of(uid, own, *each_user_, nullptr))) &&
+         draw_on(QuotaId::volume, allowance_of(uid, nullptr, nullptr, *volume_));
+}
+
+void UsageMeter::require_room(uint32_t uid, int64_t bytes, bool is_charged) {
   if (bytes <= 0) return;
   const std::optional<uint64_t> left = room_of(uid);
-  if (left && static_cast<uint64_t>(bytes) > *left) excess_ += bytes - *left;
+  if (left && static_cast<uint64_t>(bytes) > *left && !overdraw(uid, bytes, is_charged))
+    excess_ += bytes - *left;
   // Zeros take no disk, so with no quota one user could take all that the volume's row can count.
   // The share of what is left that each may have is still far more than any disk holds.
   constexpr int64_t kShares = 16;
@@ -153,10 +177,12 @@ std::optional<uint64_t> UsageMeter::room() {
   return is_counting() ? room_of(last_uid_) : std::nullopt;
 }
 
+// As on a local disk, root is not held to another user's quota. It must be able to restore files.
+bool UsageMeter::is_held_to_quota_of(uint32_t uid) const { return !user_.is_root() || uid == 0; }
+
 std::optional<uint64_t> UsageMeter::room_of(uint32_t uid) {
   if (!each_user_) each_user_ = state_.find(usage_key(QuotaId::each_user));
-  // As on a local disk, root is not held to another user's quota. It must be able to restore files.
-  if (user_.is_root() && uid != 0) {
+  if (!is_held_to_quota_of(uid)) {
     const auto allowance = allowance_of(uid, nullptr, nullptr, *volume_);
     return allowance ? std::optional(allowance->room) : std::nullopt;
   }

@@ -4,12 +4,19 @@
 // that they count, so no failover can put them out of step. The volume's row comes into being with
 // version 7, and from then on every batch adds its differences. A volume that held files before
 // that is counted once, on a reader's thread, and the result is added in the same way.
+//
+// The mount lets a write return before it is saved, if it knows of no limit nearby. Only `close`
+// could report a refusal then, and a shell ignores that. So such writes may overdraw a quota.
 #pragma once
 
 #include "fs/content/draft.h"
 #include "server/sequencer/state/state_cache.h"
 
 namespace ahead::server {
+
+// For each quota. A client that hears of the limit lets no further write return unsaved, so this is
+// what sixteen mounts can have on their way.
+inline constexpr uint64_t kMaxOverdraftBytes = kGiB;
 
 // Makes the volume's row, once the cluster's version allows it.
 void begin_counting_usage(StateCache& state);
@@ -20,7 +27,9 @@ int correct_usage(StateCache& state, const CorrectUsage& order);
 // Follows one batch. Its changes to the rows are tentative, like the batch's own.
 class UsageMeter {
  public:
-  UsageMeter(StateCache& state, const Identity& user) : state_(state), user_(user) {}
+  // `has_returned` is the batch's.
+  UsageMeter(StateCache& state, const Identity& user, bool has_returned)
+      : state_(state), user_(user), has_returned_(has_returned) {}
 
   // A mutation has changed the inode. A new one was all zeros before.
   void note(const Inode& before, const Inode& after);
@@ -51,11 +60,15 @@ class UsageMeter {
   bool is_counting();
   std::optional<uint64_t> room_of(uint32_t uid);
   int64_t xattr_bytes(const Inode& inode);
-  void require_room(uint32_t uid, int64_t bytes);
+  bool is_held_to_quota_of(uint32_t uid) const;
+  // Without `is_charged`, the bytes will not be added to any row.
+  void require_room(uint32_t uid, int64_t bytes, bool is_charged = true);
+  bool overdraw(uint32_t uid, uint64_t bytes, bool is_charged);
   void add(uint32_t uid, int64_t bytes, int64_t files);
 
   StateCache& state_;
   const Identity& user_;
+  const bool has_returned_;
   // Finding a row costs as much as the rest of this, and most batches have one owner.
   std::optional<const UsageRow*> volume_, each_user_;
   UsageRow* changed_volume_ = nullptr;

@@ -35,7 +35,7 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
       sessions_(state_, options.lock_lease),
       orphans_(state_, options.orphan_grace) {
   sessions_.hear_of_lost_mappings(
-      [this](uint32_t uid, Ino file) { lock_turns_.note_lost_mapping(uid, file); });
+      [this](Ino file, LocksRow& row) { lost_mappings_.note(file, row); });
   sessions_.hear_of_lost_locks([this](Ino ino) { backdating_.note_lock(ino); });
   if (!state_.find(share_key())) found_share();
   if (const ShareRow* const share = state_.find(share_key());
@@ -405,6 +405,7 @@ void Sequencer::raise_version(FormatVersion common) {
 void Sequencer::tick(Time elapsed, bool disk_full) {
   now_ += elapsed;
   disk_full_ = disk_full;
+  lost_mappings_.tick(now_);
   sessions_.expire(now_);
   orphans_.collect(now_);
   const SnapshotId newest = state_.newest_snapshot();

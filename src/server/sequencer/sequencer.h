@@ -278,6 +278,7 @@ class Sequencer {
   LongWrites long_writes_{state_};
   ChangeTurns change_turns_;
   LockTurns lock_turns_;
+  LostMappings lost_mappings_{state_};
   // By uid, the TestLocks that have met a kept lock. Each is false until it has been answered.
   std::map<uint32_t, std::deque<std::function<bool()>>> deferred_tests_;
   WallTurns wall_turns_;

@@ -273,10 +273,10 @@ bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
       return lock.stream == stream && is_marked(lock);
     };
     if (std::ranges::any_of(held->locks, is_lost_mark))
-      hear_of_lost_mapping_(owner.first, row->locked.back());
+      hear_of_lost_mapping_(row->locked.back(), *held);
     if (!fence_waiters_for_mapping(*held, stream, budget)) break;
     std::erase_if(held->locks, [&](const Lock& lock) { return lock.stream == stream; });
-    if (held->locks.empty()) held.reset();
+    if (held->is_empty()) held.reset();
   }
   const bool done = row->locked.empty();
   if (done && fate == Fate::erased) {

@@ -72,7 +72,7 @@ class Sessions {
   // Of each file whose locks a stream loses by ending or being fenced.
   void hear_of_lost_locks(std::function<void(Ino)> hear) { hear_of_lost_lock_ = std::move(hear); }
   // Likewise, with the stream's uid, if one of those locks was marked as mapped.
-  void hear_of_lost_mappings(std::function<void(uint32_t, Ino)> hear) {
+  void hear_of_lost_mappings(std::function<void(Ino, LocksRow&)> hear) {
     hear_of_lost_mapping_ = std::move(hear);
   }
 
@@ -135,7 +135,7 @@ class Sessions {
   StateCache& state_;
   const Time lock_lease_;
   std::function<void(Ino)> hear_of_lost_lock_ = [](Ino) {};
-  std::function<void(uint32_t, Ino)> hear_of_lost_mapping_ = [](uint32_t, Ino) {};
+  std::function<void(Ino, LocksRow&)> hear_of_lost_mapping_ = [](Ino, LocksRow&) {};
   Time next_expiry_ = 0;
   // Invariant: a stream has a row exactly if it is in its session's set.
   std::map<Id, Session> sessions_;

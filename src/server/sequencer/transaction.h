@@ -9,6 +9,7 @@
 #include "server/sequencer/content_job.h"
 #include "server/sequencer/lock_turns.h"
 #include "server/sequencer/long_writes.h"
+#include "server/sequencer/lost_mappings.h"
 #include "server/sequencer/quotas.h"
 #include "server/sequencer/sessions.h"
 #include "server/sequencer/spanning/read_locks.h"
@@ -24,8 +25,9 @@ class Transaction final : private View {
   // With `disk_full`, mutations that need more room are refused. With `has_spent_reserve` too, so
   // are those that cut a block in two.
   Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
-              LongWrites& long_writes, LockTurns& lock_turns, WallTurns& wall_turns,
-              const Caller& caller, const Batch& batch, bool disk_full, bool has_spent_reserve);
+              LongWrites& long_writes, LockTurns& lock_turns, LostMappings& lost_mappings,
+              WallTurns& wall_turns, const Caller& caller, const Batch& batch, bool disk_full,
+              bool has_spent_reserve);
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   // Guesses about other volumes are passed over if they have been checked there. If not, it stops
@@ -98,6 +100,7 @@ class Transaction final : private View {
   DateCheck& date_check_;
   LongWrites& long_writes_;
   LockTurns& lock_turns_;
+  LostMappings& lost_mappings_;
   WallTurns& wall_turns_;
   const Caller& caller_;
   const Identity& user_;
@@ -106,7 +109,7 @@ class Transaction final : private View {
   const Batch& batch_;
   const bool disk_full_, has_spent_reserve_;
   Reach reach_;
-  UsageMeter meter_{state_, user_};
+  UsageMeter meter_{state_, user_, batch_.has_returned};
   const InodeRow* searched_ = nullptr;  // for the last name, if nothing has changed since
 
   std::vector<Conflict> conflicts_;

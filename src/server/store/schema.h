@@ -208,9 +208,13 @@ struct XattrsRow {
 };
 
 struct LocksRow {
+  bool is_empty() const { return locks.empty() && !has_lost_mapping; }
+
   std::vector<Lock> locks;
+  bool has_lost_mapping = false;  // from version 13 on: see server/sequencer/lost_mappings.h
 
   AHEAD_FIELDS(locks)
+  AHEAD_ADDED_FIELDS(has_lost_mapping)
 };
 
 // These form a queue, in the order in which grace periods began.
@@ -298,8 +302,12 @@ struct UsageRow {
   int64_t files = 0;
   std::optional<uint64_t> limit;
   uint64_t counts = 0;  // in the volume's row only: see QuotaReport
+  // What writes that had returned took beyond the limit. It counts only as far as `bytes` is still
+  // beyond that. From version 13 on.
+  uint64_t overdrawn = 0;
 
   AHEAD_FIELDS(bytes, files, limit, counts)
+  AHEAD_ADDED_FIELDS(overdrawn)
 };
 
 // Its key is its slot.

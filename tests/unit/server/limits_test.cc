@@ -127,6 +127,31 @@ TEST_F(LimitTest, WaitersForALostMappingAreFencedThoughTheirRowsFillMoreThanAnEn
     EXPECT_TRUE(store->latest().get(stream_key(lock.stream))->fenced);
 }
 
+TEST_F(LimitTest, AWaitToJoinALostMappingIsRefusedForAWhileThroughElections) {
+  sequencer->raise_version(kNewestVersion);
+  commit();
+  sequencer->disconnect(*ann.caller);
+  ann.caller = std::make_shared<Caller>(Caller{ann.identity});
+  ask<Welcome>(ann, Hello{.session = SessionId{1}, .connection = 1});
+  const Ino index = ann.new_ino();
+  const auto lock = [&](uint32_t flags, uint32_t mode) {
+    return Mutation{.verb = Verb::lock, .flags = flags, .ino = index, .mode = mode, .length = 1};
+  };
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "index", index), lock(Mutation::kMapped, F_RDLCK)}));
+  send(ann, EndStream{ann.stream});
+  commit();
+
+  for (int election = 0; election < 2; election++) {
+    take_over();
+    EXPECT_EQ(error_of(bob, lock(Mutation::kWaits, F_RDLCK)), ENOLCK);
+    pass_time(9 * kSecond);
+    EXPECT_EQ(error_of(bob, lock(Mutation::kWaits, F_RDLCK)), ENOLCK);
+  }
+  pass_time(kSecond);
+  EXPECT_FALSE(store->latest().get(locks_key(index)));
+  EXPECT_EQ(error_of(bob, lock(Mutation::kWaits, F_RDLCK)), 0);
+}
+
 TEST_F(LimitTest, AFullDiskTakesOnlyWhatCannotFillIt) {
   const Ino ino = ann.new_ino();
   const std::string small = encode_xattrs({{"user.a", "1"}});

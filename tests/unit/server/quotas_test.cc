@@ -5,6 +5,10 @@
 namespace ahead::server {
 namespace {
 
+Mutation allocate(Ino file, uint64_t size) {
+  return {.verb = Verb::write, .ino = file, .offset = size};
+}
+
 struct Quotas : Rig {
   Quotas() { connect(root); }
 
@@ -22,6 +26,13 @@ struct Quotas : Rig {
     for (Fsck fsck(store->latest()); !fsck.done();)
       std::ranges::copy(fsck.next().problems, std::back_inserter(all));
     return all;
+  }
+  // The error of a batch whose writes have returned to their program.
+  int error_of_returned(User& user, const std::vector<Step>& steps) {
+    Batch returned = batch(user, steps);
+    returned.has_returned = true;
+    const Verdict verdict = ask<Judgement>(user, returned).verdict;
+    return verdict.conflicts.empty() ? 0 : verdict.conflicts[0].error;
   }
 
   User root{{.uid = 0}};
@@ -62,6 +73,47 @@ TEST_F(Quotas, TheRefusalNamesTheMutationAndLeavesNothing) {
   EXPECT_EQ(verdict.conflicts[0].error, EDQUOT);
   EXPECT_EQ(verdict.room, 2048u);
   EXPECT_EQ(used(QuotaId::volume), 0);
+}
+
+TEST_F(Quotas, AWriteThatHasReturnedIsSavedThoughTheNewLimitIsFarBelowTheUsage) {
+  upgrade();
+  const Ino file = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "file", file), allocate(file, 3 * kGiB)}));
+  ASSERT_EQ(order(root, SetQuota{Ino::root, QuotaId::volume, 1024}), 0);
+  ASSERT_EQ(order(root, SetQuota{Ino::root, QuotaId::each_user, 512}), 0);
+  EXPECT_EQ(error_of_returned(ann, {append(file, kilobyte)}), 0);
+  EXPECT_EQ(used(QuotaId::volume), int64_t(3 * kGiB + 1024));
+  EXPECT_EQ(error_of(ann, append(file, kilobyte)), EDQUOT);
+  EXPECT_TRUE(problems().empty());
+}
+
+TEST_F(Quotas, AWriteThatHasReturnedMayFillAHoleBeyondTheLimit) {
+  upgrade();
+  const Ino file = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "file", file),
+                           Mutation{.verb = Verb::resize, .ino = file, .offset = kMiB}}));
+  ASSERT_EQ(order(root, SetQuota{Ino::root, QuotaId::volume, 1024}), 0);
+  const Mutation write{.verb = Verb::write, .ino = file, .data = kilobyte};
+  EXPECT_EQ(error_of(ann, write), EDQUOT);
+  EXPECT_EQ(error_of_returned(ann, {write}), 0);
+  EXPECT_EQ(used(QuotaId::volume), int64_t(kBlockBytes));
+}
+
+TEST_F(Quotas, AnOverdraftIsBoundedThroughAnElectionAndEndsWhenItIsPaidBack) {
+  upgrade();
+  for (const QuotaId id : {QuotaId::volume, QuotaId::each_user, QuotaId{1000}}) {
+    const Ino file = ann.new_ino();
+    ASSERT_EQ(order(root, SetQuota{Ino::root, id, 1024}), 0);
+    ASSERT_TRUE(passes(ann, {create(Ino::root, "file", file), append(file, kilobyte)}));
+    ASSERT_EQ(error_of_returned(ann, {allocate(file, kMaxOverdraftBytes)}), 0);
+    take_over();
+    connect(root);
+    EXPECT_EQ(error_of_returned(ann, {append(file, kilobyte)}), 0);
+    EXPECT_EQ(error_of_returned(ann, {append(file, "1")}), EDQUOT);
+    ASSERT_TRUE(passes(ann, {remove(Ino::root, "file")}));
+    ASSERT_EQ(order(root, SetQuota{Ino::root, id, std::nullopt}), 0);
+  }
+  EXPECT_TRUE(problems().empty());
 }
 
 TEST_F(Quotas, OnlyRootSetsThemOrSeesOtherUsers) {
