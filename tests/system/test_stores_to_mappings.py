@@ -171,7 +171,8 @@ def test_a_jobs_fsync_tells_of_writes_that_the_mount_has_lost_since_it_opened_th
     """The copy has been removed, so the whole of it counts, which is more than a write may overdraw."""
     office = lab.client("office")
     office.plain("seq 20000 >original; fallocate -l 2G copy")
-    writer = office.start_plain(pausing_python(lab, """data, copy = open("original", "rb").read(), os.open("copy", os.O_WRONLY | os.O_APPEND)
+    writer = office.start_plain(pausing_python(lab, """data = open("original", "rb").read()
+copy = os.open("copy", os.O_WRONLY | os.O_APPEND)
 pause(), os.write(copy, data), pause()
 try: os.fsync(copy)
 except OSError: pause()"""), stdin=subprocess.PIPE)
