@@ -1,9 +1,11 @@
 """What a daemon that is told to stop does with the calls that keep coming."""
 import os
+import subprocess
+import time
 
 import pytest
 from file_rig import script_file
-from harness import PYTHON
+from harness import PYTHON, eventually
 
 REPEATER = """import errno, os, sys
 log = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_CREAT | {flags})
@@ -46,3 +48,20 @@ def test_the_changes_of_names_that_returned_are_made_and_no_other(lab):
 @pytest.mark.lab(leases=False)  # so that each look is waiting for the servers
 def test_a_look_that_is_cut_short_says_that_the_daemon_has_gone(lab):
     assert stop_during(lab, 'os.stat("log")')[0] in UNTRIED
+
+
+def is_saved(client, name):
+    return (client.mount / name).exists()
+
+
+def test_a_daemon_that_has_been_paused_stops_without_waiting_for_a_jobs_change_to_expire(lab):
+    """P47. After a verdict that took 15 s, the next change has over 30 s to arrive, which is as long as the lab waits."""
+    office, centre = lab.client("office", rtt="1s"), lab.client("centre")
+    job = office.start("echo; read; mkdir first; echo; read; mkdir second; echo saved", stdin=subprocess.PIPE)
+    job.read_line(), job.tell()
+    eventually(lambda: is_saved(centre, "first"))
+    office.daemon("pause"), time.sleep(15), office.daemon("resume")
+    job.read_line(), job.tell()
+    eventually(lambda: is_saved(centre, "second"))
+    office.daemon("stop"), office.link("--rtt", "0ms"), office.daemon("start")
+    assert job.finish().output == "saved\n"

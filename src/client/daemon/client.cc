@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/log.h"
 #include "base/private_folder.h"
 #include "client/daemon/job_server.h"
 #include "fs/blocks.h"
@@ -70,12 +71,17 @@ class Daemon final : public Client {
   }
 
   void stop() override {
-    call<bool>([&](auto done) { done(is_stopping_ = true); });
+    call<bool>([&](auto done) {
+      jobs_.bar_all(!engine_.stopped());
+      done(is_stopping_ = true);
+    });
+    await_jobs_verdicts();
     while (!mount_deadlines_.is_quiet()) std::this_thread::sleep_for(std::chrono::milliseconds(2));
     call<bool>([&](auto done) {
       engine_.stop();
       for (auto& [batch, fail] : std::exchange(too_late_, {}))
         engine_.submit(std::move(batch), nullptr, std::move(fail));
+      jobs_.bar_all(false);  // so that they fail, and hold up no unlock
       done(true);
     });
   }
@@ -373,6 +379,26 @@ class Daemon final : public Client {
   }
 
  private:
+  // The exit keeper lets the daemon end only once its jobs' changes have been judged or have
+  // expired. After a pause or an outage they are given a minute or more, and an engine that has
+  // stopped hears no verdict.
+  void await_jobs_verdicts() {
+    using namespace std::chrono_literals;
+    const auto quiet_at = [this] {
+      return call<Clock::time_point>([&](auto done) {
+        done(engine_.stopped() ? Clock::time_point() : engine_.job_deadlines().all_quiet_at());
+      });
+    };
+    const Clock::time_point expired_at = quiet_at();
+    for (auto warn_at = Clock::now() + 5s; Clock::now() < std::min(expired_at, quiet_at());
+         std::this_thread::sleep_for(2ms)) {
+      if (Clock::now() < warn_at) continue;
+      warn_at = Clock::time_point::max();
+      log_warning("jobs' changes are on their way, so the daemon ends once they are judged or in ",
+                  std::chrono::ceil<std::chrono::seconds>(expired_at - Clock::now()).count(), " s");
+    }
+  }
+
   std::shared_ptr<void> note_expiry(const Batch& batch) {
     if (!batch.expires) return nullptr;
     const Date& date = batch.expires->date;

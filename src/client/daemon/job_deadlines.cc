@@ -42,6 +42,12 @@ void JobDeadlines::remove(StreamId job) {
   });
 }
 
+Clock::time_point JobDeadlines::all_quiet_at() const {
+  Clock::time_point last;
+  for (const auto& [id, job] : jobs_) last = std::max(last, job.sender->quiet_at.load());
+  return last;
+}
+
 bool JobDeadlines::is_alive(StreamId job) const {
   const auto found = jobs_.find(job);
   return found != jobs_.end() && !found->second.sender->has_ended;

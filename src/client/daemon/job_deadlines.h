@@ -52,6 +52,7 @@ class JobDeadlines {
   void remove(StreamId job);
   // By then all that has been sent for it has been judged or has expired.
   Clock::time_point quiet_at(StreamId job) const { return jobs_.at(job).sender->quiet_at; }
+  Clock::time_point all_quiet_at() const;
   bool is_alive(StreamId job) const;
   // Tells which of the mount's streams carry a job's stores or writes. While it lasts, they are as
   // patient as that job.

@@ -55,6 +55,9 @@ class JobServer {
   // Counted. In between, a batch that uses the file waits here, and so do its job's later ones.
   void keep_from(Ino file) { barred_files_.insert(file); }
   void allow(Ino file);
+  // Likewise for every batch, while the daemon that is stopping awaits the verdicts on earlier
+  // ones.
+  void bar_all(bool are_barred);
   // Likewise for some of the mount's writes, but only a batch that comes in between waits, so that
   // a busy writer starves no job. The second is false if the first has yet to be called.
   void note_unsaved_writes(Ino file, uint64_t number);
@@ -209,7 +212,7 @@ class JobServer {
   // Outlived by charges that the engine's callbacks hold.
   const std::shared_ptr<JobServer*> self_ = std::make_shared<JobServer*>(this);
   size_t charged_bytes_ = 0, unread_bytes_ = 0;
-  bool has_paused_ = false;
+  bool has_paused_ = false, are_all_barred_ = false;
   size_t recoveries_ = 0;  // of ended jobs' $TMPDIRs
   size_t open_files_ = 0, kept_files_ = 0;
   size_t uses_ = 0;  // in all the jobs' Usages

@@ -46,6 +46,11 @@ void JobServer::allow(Ino file) {
   send_barred();
 }
 
+void JobServer::bar_all(bool are_barred) {
+  are_all_barred_ = are_barred;
+  send_barred();
+}
+
 // A last part that has been submitted may yet be refused, and have to be sent again.
 bool JobServer::may_hold_up_mount(const Job& job) const {
   return std::ranges::any_of(job.long_writes, [&](const auto& write) {
@@ -97,6 +102,7 @@ bool JobServer::overtakes_writes(const Step& step, const UnsentBatch& unsent) co
 }
 
 bool JobServer::is_barred(const Job& job, const UnsentBatch& unsent) const {
+  if (are_all_barred_) return true;
   if (barred_files_.empty() && unsaved_writes_.empty()) return false;
   const bool may_wait_for_writes = !may_hold_up_mount(job);
   bool must_wait = false;
