@@ -40,6 +40,7 @@ class Site:
         self.run("root", f"""cd {self.scratch}; mkdir bin share stand-ins; mount --bind {BIN} bin; install -d -o tape backups
                              for user in {' '.join(USERS)}; do install -d -o $user $user; done
                              install -d -o admin sent; install -d -o bob filer; install -m 666 /dev/null services
+                             cp /etc/fuse.conf .; mount --bind fuse.conf /etc/fuse.conf
                              ln -s /bin/true stand-ins/apt; ln -s /bin/true stand-ins/loginctl""")
         stand_ins = {"scp": f"cp $1 $2 {self.scratch}/sent/$3", "systemctl": f'echo "$*" >{self.scratch}/services'}
         for name, script in stand_ins.items():

@@ -197,6 +197,21 @@ Status greet(DaemonSocket& daemon) {
   return {};
 }
 
+// A user who is in one group cannot change to another.
+void check_other_groups(Findings& findings, const client::ClientConfig& config) {
+  std::vector<gid_t> groups(std::max(0, ::getgroups(0, nullptr)));
+  groups.resize(std::max(0, ::getgroups(static_cast<int>(groups.size()), groups.data())));
+  const Result<MountEntry> mount = find_mount(resolved_up_to_a_share(config.mount));
+  if (!mount || !mount->admits_one_group ||
+      std::ranges::all_of(groups, [](gid_t group) { return group == ::getegid(); }))
+    return;
+  findings.fault(
+      "groups", "after `newgrp` or `sg`, Linux will refuse you the whole mount",
+      "Have root add the line `user_allow_other` to /etc/fuse.conf, `chmod 700` a folder "
+      "of yours above " +
+          mount->point + ", and restart the client.");
+}
+
 void check_daemon(Findings& findings, const client::ClientConfig& config) {
   Result<DaemonSocket> daemon = DaemonSocket::connect(config.folder);
   if (!daemon) {
@@ -208,6 +223,7 @@ void check_daemon(Findings& findings, const client::ClientConfig& config) {
                           "Run `systemctl --user restart ahead-client`.");
   }
   findings.fine("client", "its daemon is running, for " + config.mount);
+  check_other_groups(findings, config);
 
   std::error_code error;
   if (const auto room = stdfs::space(config.folder, error).available; room < kGiB) {

@@ -63,6 +63,7 @@ Result<std::vector<MountEntry>> list_mounts_of_type(std::string_view type) {
                       fields[5].find(",nosymfollow") == std::string_view::npos});
     mounts.back().are_all_read_only = after.starts_with("ro,");
     mounts.back().is_shared = is_shared;
+    mounts.back().admits_one_group = !has("allow_other");
     mounts.back().refuses_our_group = has(our_user) && !has(our_group) && !has("allow_other");
     ids.push_back(fields[0]);
   }
