@@ -11,7 +11,7 @@ import threading
 import tty
 from pathlib import Path
 
-from .rig import Failed, now, proc_fields
+from .rig import EVERYBODY, Failed, now, proc_fields
 
 HANG = 120  # seconds without a line
 LAUNCHERS = {"plain": None, "ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "32MiB"],
@@ -34,7 +34,9 @@ class Run:
         (self._files / "plan").write_text(json.dumps({"trial": trial, "things": things, "actors": actors, "prepare": prepare}))
         words = ["env", "-C", rig.mount(seat.client)]
         if seat.shared:
-            words = ["setpriv", f"--reuid={seat.uid}", f"--regid={seat.uid}", "--clear-groups", *words]
+            # The kernel of a shared host goes by a login's groups too. This one has all that the servers may grant.
+            groups = {EVERYBODY} | {thing["group"] for thing in things.values() if thing["kind"] == "gate"}
+            words = ["setpriv", f"--reuid={seat.uid}", f"--regid={seat.uid}", f"--groups={','.join(map(str, groups))}", *words]
         if any("inherit" in actor["habits"] for actor in actors):
             lock = next(thing["path"] for thing in things.values() if thing["kind"] == "lock")
             words += ["sh", "-c", 'exec "$@" 9<>"$0"', lock]

@@ -4,8 +4,8 @@ import signal
 import subprocess
 
 import pytest
-from harness import Job, ahead, eventually, local
-from test_shared_host_kernel import session
+from harness import PYTHON, Job, ahead, eventually, local
+from host_rig import Login, session
 
 ALICE, PROJECT, MANY = 4101, 7000, 100
 BASE = "dc=example,dc=com"
@@ -118,10 +118,23 @@ def test_a_volume_that_is_first_used_while_the_directory_is_down_is_waited_for(l
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
-def test_a_user_of_a_shared_host_can_give_her_files_and_folders_to_groups_that_her_login_lacks(lab, directory):
-    """As `cp -a` and `tar` do. The kernel's own checks would refuse the last of these without asking."""
+def test_a_user_of_a_shared_host_can_give_her_files_and_folders_to_the_groups_of_her_login(lab, directory):
+    """As `cp -a` and `tar` do."""
     lab.client("centre", user="0:0").plain("mkdir -m 777 desk")
-    alice = session(lab.shared_host("farm"), ALICE)
+    alice = session(lab.shared_host("farm"), ALICE, PROJECT - 1, PROJECT - 2)
     alice("os.chdir('desk'), os.mkdir('folder'), (file := os.open('file', os.O_CREAT)), (folder := os.open('folder', 0))")
     assert [alice(f"os.chown({which}, -1, {PROJECT - 1}), os.chown({which}, -1, {PROJECT - 2}), os.stat({which}).st_gid")
             for which in ["'file'", "'folder'", "file", "folder"]] == [f"(None, None, {PROJECT - 2})"] * 4
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+def test_a_job_on_a_shared_host_has_a_group_that_its_login_lacks_and_the_plain_mount_does_not(lab, directory):
+    directory.project("add")
+    lab.client("centre", user="0:0").plain(f"chgrp {PROJECT} project/file; chmod 660 project/file; chmod 1777 .")
+    host = lab.shared_host("farm")
+    alice = Login(host, ALICE)
+    assert "Permission denied" in alice.plain("cat project/file", status=1).errors
+    assert Login(host, ALICE, PROJECT).plain("cat project/file").output == "plans\n"
+    store = "import mmap, os; view = mmap.mmap(os.open('project/file', os.O_RDWR), 0); view[:1] = b'P'; view.flush()"
+    script = f'{PYTHON} -c "{store}"; chgrp {PROJECT} $(mktemp -p .); cd project; cat file; stat -c %a file'
+    assert alice.run(script).output == "Plans\n660\n"

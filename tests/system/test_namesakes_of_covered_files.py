@@ -2,14 +2,11 @@
 import subprocess
 
 import pytest
-from harness.lab import KERNEL
 from own_disks import needs_root
 from test_shared_host import ALICE, BOB, Login
 
 
-@pytest.mark.known_bug("cover3", controls=("source-control", "uncovered-control"))
 @needs_root
-@pytest.mark.skipif(KERNEL < (6, 6), reason="no such open is refused there")
 @pytest.mark.parametrize("covered", ["a/db", "a/other"], ids=["namesake", "control"])
 @pytest.mark.parametrize("past", ["source", "uncovered"])
 def test_a_file_with_nothing_mounted_on_it_can_be_updated(lab, past, covered):

@@ -8,7 +8,7 @@ import time
 import pytest
 from harness import BIN, PYTHON, Job, ahead, eventually, local
 from rights_rig import UNLISTED_OR_NOT, root  # noqa: F401
-from test_directory import ALICE, directory  # noqa: F401
+from test_directory import ALICE, PROJECT, directory  # noqa: F401
 from test_found_by_history import ASK, ask
 from test_shared_host import Login
 
@@ -41,7 +41,7 @@ def test_a_user_of_a_shared_host_waits_for_a_directory_that_hangs(lab, directory
     up."""
     directory.project("add")
     host = lab.shared_host("farm", policy="host")
-    alice = Login(host, ALICE)
+    alice = Login(host, ALICE, PROJECT)
     if was_there:
         alice.plain("ls")
     os.kill(directory.slapd.process.pid, signal.SIGSTOP)

@@ -1,37 +1,14 @@
 """One daemon and one mount for every user of a machine. Its daemon runs as root, and so must these tests."""
 import os
-import shutil
 import subprocess
 
 import pytest
-from harness import BIN, PYTHON, ROOT, Job, ahead, eventually, local
+from harness import BIN, PYTHON, ROOT, ahead, eventually, local
 from harness.stale import await_rest
+from host_rig import ALICE, BOB, EVE, TEAM, Login
 from test_guarded_tmpdir import await_unconfirmed_flag
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
-ALICE, BOB, EVE, TEAM = 4201, 4202, 4203, 4300
-
-
-class Login:
-    """An unprivileged user of the host."""
-
-    def __init__(self, host, uid, *groups):
-        self.host, self.uid, self.programs = host, uid, host.lab.scratch / "bin"
-        if not self.programs.exists():  # the build's folder may be closed to other users
-            self.programs.mkdir()
-            for name in ("ahead", "ahead-runtime", "ahead-admin"):
-                shutil.copy(BIN / name, self.programs)
-        self.become = ["setpriv", f"--reuid={uid}", f"--regid={uid}", f"--groups={','.join(map(str, [uid, *groups]))}"]
-
-    def start(self, script, *launcher, **options):
-        env = {"PATH": f"{self.programs}:/usr/bin:/bin", "HOME": "/nonexistent", "TMPDIR": "/tmp"}
-        return self.host.lab.adopt(Job(script, "/", [*self.become, "env", "-C", self.host.mount, *launcher], env=env, **options))
-
-    def plain(self, script, status=0):
-        return self.start(script).finish(status)
-
-    def run(self, script, status=0):
-        return self.start(script, "ahead", "run", "--").finish(status)
 
 
 @pytest.fixture

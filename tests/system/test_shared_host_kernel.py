@@ -5,52 +5,16 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON, eventually
+from host_rig import ALICE, ANSWER, BOB, EVE, TEAM, Login, session
 from test_jobs_and_the_mount import hear_late_of_closes
-from test_shared_host import ALICE, BOB, EVE, TEAM, Login
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
-
-ANSWER = """import ctypes, errno, fcntl, mmap, os, socket
-libc = ctypes.CDLL(None, use_errno=True)
-def watch(path):
-    watcher = libc.inotify_init1(os.O_NONBLOCK)
-    if libc.inotify_add_watch(watcher, path.encode(), 0xfff) < 0: raise OSError(ctypes.get_errno(), "")
-    return watcher
-def listen(path):
-    door = socket.socket(socket.AF_UNIX); door.bind(path); door.listen()
-    return door
-def connect(path): socket.socket(socket.AF_UNIX).connect(path)
-def hold(path): return "/proc/self/fd/%d" % os.open(path, os.O_PATH)
-while line := input():
-    try: print(eval(line))
-    except OSError as error: print(errno.errorcode[error.errno])"""
 
 
 @pytest.fixture
 def host(lab):
     lab.client("centre", user="0:0").plain(f"chmod 1777 .; mkdir -m 2770 team; chgrp {TEAM} team")
     return lab.shared_host("farm")
-
-
-def session(host, uid, *groups):
-    """A function that has the user evaluate an expression, and gives the result or the name of the error."""
-    program = Login(host, uid, *groups).start(f"{PYTHON} -uc '{ANSWER}'", stdin=subprocess.PIPE)
-
-    def ask(expression):
-        program.tell(expression + "\n")
-        return program.read_line().strip()
-    return ask
-
-
-def test_an_old_mapping_shows_nothing_of_a_file_that_its_owner_had_open_all_along(host):
-    Login(host, ALICE).plain("mkdir -m 755 project; printf public >project/notes; chmod 666 project/notes")
-    alice, eve = session(host, ALICE), session(host, EVE)
-    for user in (alice, eve):
-        assert user("(view := mmap.mmap(os.open('project/notes', os.O_RDWR), 0))[:]") == "b'public'"
-    alice("os.chmod('project', 0o700), view.write(b'secret'), view.flush()")
-    assert eve("view[:]") == "b'public'"
-    eve("view.write(b'forged')")
-    assert alice("view[:], open('project/notes').read()") == "(b'secret', 'secret')"
 
 
 def test_users_who_run_one_program_all_keep_its_name(host):
@@ -77,25 +41,13 @@ os.write(file, open("/bin/cat", "rb").read()), os.close(file), os.execl("cat", "
     assert os.readlink(f"/proc/{program.process.pid}/exe") == f"{host.mount}/cat"
 
 
-def test_a_program_is_no_way_into_anothers_pages(host):
-    Login(host, ALICE).plain("mkdir -m 755 project; printf '#!/bin/true\\npublic' >project/run; chmod 777 project/run; project/run")
-    alice, eve = session(host, ALICE), session(host, EVE)
-    alice("(early := os.open('project/run', 0))")
-    eve("(view := mmap.mmap(early := os.open('project/run', 0), 0, prot=mmap.PROT_READ))[:]")
-    eve("mmap.mmap(os.open(f'/proc/self/fd/{early}', os.O_RDWR), 0).write(b'forged')")
-    assert "forged" not in alice("os.pread(early, 99, 0)")
-    Login(host, ALICE).plain("chmod 700 project; printf secret | dd of=project/run conv=notrunc status=none; cat project/run")
-    alice("os.pread(early, 99, 0)")
-    assert "secret" not in eve("view[:]")
-
-
 def test_a_socket_and_a_fifo_join_those_whom_their_modes_admit(host):
     alice, bob, eve = session(host, ALICE, TEAM), session(host, BOB, TEAM), session(host, EVE)
     alice("(door := listen('door')), os.mkfifo('pipe'), (pipe := os.open('pipe', os.O_RDWR | os.O_NONBLOCK))")
     alice(f"[(os.chown(name, -1, {TEAM}), os.chmod(name, 0o660)) for name in ('door', 'pipe')], os.write(pipe, b'secret ')")
     assert [eve("connect('door')"), eve("os.open('pipe', os.O_WRONLY)"), eve("os.open('pipe', os.O_RDONLY)")] == ["EACCES"] * 3
-    assert eve("connect(hold('door'))") == "ECONNREFUSED"
-    assert eve("os.read(os.open(hold('pipe'), os.O_RDWR | os.O_NONBLOCK), 99)") == "EAGAIN"
+    assert eve("connect(hold('door'))") == "EACCES"
+    assert eve("os.read(os.open(hold('pipe'), os.O_RDWR | os.O_NONBLOCK), 99)") == "EACCES"
     assert eve("oct(os.stat('pipe').st_mode)") == "0o10660"
     assert bob("connect('door'), os.write(os.open('pipe', os.O_WRONLY), b'hello')") == "(None, 5)"
     assert alice("os.read(pipe, 99)") == "b'secret hello'"
@@ -244,38 +196,13 @@ view.flush()"""
     assert session(host, EVE)("open('table', 'rb').read() == (bytes([1, 2, 3]) * 100 + bytes(3700)) * 5") == "True"
 
 
-def test_stores_are_kept_apart_in_more_pages_than_the_daemon_keeps_copies_of(host):
+def test_two_users_stores_to_many_pages_are_all_saved(host):
     alice, bob = two_with_a_mapping(host, "head -c 40M /dev/zero")
     alice("view.__setitem__(slice(0, None, 4096), b'a' * 10240)"), bob("view.__setitem__(slice(1, None, 64 * 4096), b'b' * 160)")
     alice("view.flush()"), bob("view.flush()")
     assert session(host, EVE)("(saved := open('counter', 'rb').read()).count(b'a'), saved.count(b'ab')") == "(10240, 160)"
 
 
-def test_scattered_stores_leave_room_to_save_those_of_the_user_whose_pages_they_drop(host):
-    alice, bob = two_with_a_mapping(host, "head -c 40M /dev/zero")
-    alice("view.write(b'a' * (32 << 20)), view.__setitem__(slice(32 << 20, None, 8192), b'a' * 1024)")
-    bob("len(view[:]), view.__setitem__(-1, ord('b'))")
-    alice("view.flush()"), bob("view.flush()")
-    assert session(host, EVE)("(saved := open('counter', 'rb').read()).count(b'a') >> 10, saved[-1:]") == "(32769, b'b')"
-
-
-def test_a_store_that_is_not_saved_does_not_show_in_another_users_mapping(host):
-    """If it did, so would one that is made after that user has been shut out."""
-    alice, bob = two_with_a_mapping(host)
-    alice("view.write(b'x')")
-    seen = bob("view[:]")
-    # The kernel may have saved the page by itself.
-    assert seen == "b'....'" or (host.lab.client("colleague").mount / "counter").read_text() == "x..."
-
-
-def test_a_store_shows_in_another_users_mapping_once_it_is_synced_as_between_two_machines(host):
-    alice, bob = two_with_a_mapping(host)
-    alice("view.write(b'x')")
-    alice("view.flush()")
-    assert bob("view[:]") == "b'x...'"
-
-
-@pytest.mark.known_bug("host5")
 def test_a_store_shows_in_another_users_mapping_at_once(host):
     """As it must for a mutex there. One store might come by way of the servers, but not all of these."""
     alice, bob = two_with_a_mapping(host)
@@ -289,7 +216,6 @@ def test_a_folder_that_can_only_be_searched_cannot_be_watched_by_its_name(host):
     assert session(host, EVE)("watch('hall')") == "EACCES"
 
 
-@pytest.mark.known_bug("host1")
 def test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside(host):
     Login(host, ALICE).plain("mkdir -m 711 hall")
     assert session(host, EVE)("os.chdir('hall'), watch('.')") == "EACCES"
@@ -297,13 +223,11 @@ def test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside(host):
 
 @pytest.mark.parametrize("mode, forbidden", [(622, "os.O_RDONLY"), (644, "os.O_WRONLY")])
 def test_a_fifo_that_is_open_to_a_user_at_one_end_gives_them_no_way_to_the_other(host, mode, forbidden):
-    """The kernel opens /proc/self/fd/N without asking, so such a user has a FIFO of their own, as on another machine."""
     Login(host, ALICE).plain(f"mkfifo -m {mode} pipe")
     alice, eve = session(host, ALICE), session(host, EVE)
     alice("os.write(pipe := os.open('pipe', os.O_RDWR | os.O_NONBLOCK), b'secret')")
-    assert eve(f"os.open('pipe', {forbidden} | os.O_NONBLOCK)") == "EACCES"
-    assert eve("os.read(pipe := os.open(hold('pipe'), os.O_RDWR | os.O_NONBLOCK), 99)") == "EAGAIN"
-    assert eve("os.write(pipe, b'forged')") == "6"
+    for path in "'pipe'", "hold('pipe')":
+        assert eve(f"os.open({path}, {forbidden} | os.O_NONBLOCK)") == "EACCES"
     assert alice("os.read(pipe, 99)") == "b'secret'"
 
 
@@ -325,12 +249,13 @@ def test_a_user_who_waits_for_a_number_in_a_volume_that_is_down_stalls_nobodys_a
     lab.server(2, "resume")
 
 
-def test_a_descriptor_from_another_user_can_be_opened_again_but_is_no_way_into_their_pages(host):
-    Login(host, ALICE).plain("umask 0; printf public >notes")
+@pytest.mark.parametrize("mode", [666, 644])
+def test_a_descriptor_from_another_user_can_be_opened_again_with_ones_own_rights(host, mode):
+    Login(host, ALICE).plain(f"printf public >notes; chmod {mode} notes")
     user = host.start_plain(f"{PYTHON} -uc '{ANSWER}'", stdin=subprocess.PIPE)
     again = "os.open(f'/proc/self/fd/{notes}', %s)"
     steps = [f"libc.setfsuid({ALICE}) * 0, (view := mmap.mmap(notes := os.open('notes', 0), 0, prot=1))[:]",
-             f"libc.setfsuid({EVE}) * 0, os.read({again % 'os.O_RDONLY'}, 9), os.write({again % 'os.O_WRONLY'}, b'p')",
+             f"libc.setfsuid({EVE}) * 0, os.read({again % 'os.O_RDONLY'}, 9)",
              f"mmap.mmap({again % 'os.O_RDWR'}, 0).write(b'forged')", "view[:]"]
     answers = [(user.tell(step + "\n"), user.read_line().strip())[1] for step in steps]
-    assert answers[:2] == ["(0, b'public')", "(0, b'public', 1)"] and answers[2] in ("EACCES", "ENODEV") and answers[3] == "b'public'"
+    assert answers == ["(0, b'public')"] * 2 + (["6", "b'forged'"] if mode == 666 else ["EACCES", "b'public'"])

@@ -78,6 +78,7 @@ except BlockingIOError: pass"""), stdin=subprocess.PIPE)
 
 MAPPER = """import mmap, os
 view = mmap.mmap(os.open("project/notes", os.O_RDWR), 0)
+reader = os.open("project/notes", os.O_RDONLY)
 print(view[:6].decode())
 while line := input(): print(eval(line))"""
 
@@ -91,36 +92,31 @@ def shut_out_eve_who_has_a_mapping(lab, host):
     return eve
 
 
-def test_a_user_who_is_shut_out_reads_nothing_new_through_a_hosts_page_cache(lab, host):
-    """Eve has a file mapped when Alice closes its folder. A fault on a cached page asks the daemon nothing, so the pages must be
-    her own."""
+def test_a_user_who_is_shut_out_reads_nothing_new_by_a_system_call(lab, host):
+    """Her old mapping goes on showing the pages that others on the host have read, as on a local disk."""
     eve = shut_out_eve_who_has_a_mapping(lab, host)
     Login(host, ALICE).plain("printf secret | dd of=project/notes conv=notrunc status=none; cat project/notes")
-    eve.tell("view[:6]\n")
-    assert "secret" not in eve.read_line()
+    eve.tell("os.pread(reader, 6, 0)\n")
+    assert "Stale file handle" in eve.finish(1).errors
 
 
-def test_a_user_who_is_shut_out_changes_nothing_that_others_read_on_a_host(lab, host):
-    """The other way round: Eve stores into her old mapping, and Alice must not read those bytes."""
+def test_a_user_who_is_shut_out_saves_nothing_by_herself(lab, host):
     eve = shut_out_eve_who_has_a_mapping(lab, host)
-    alice = Login(host, ALICE).start(python("""import os
-file = os.open("project/notes", os.O_RDONLY)
-for _ in 1, 2: print(os.pread(file, 6, 0).decode()); input()"""), stdin=subprocess.PIPE)
-    assert alice.read_line() == "public\n"
-    eve.tell("view.write(b'forged')\n")
-    eve.read_line()
-    alice.tell()
-    assert alice.read_line() == "public\n"
-
-
-def test_a_user_who_is_shut_out_saves_nothing_as_another_user_of_a_host(lab, host):
-    """The kernel writes an inode's dirty pages back through any open file of it, which must not be Alice's."""
-    eve = shut_out_eve_who_has_a_mapping(lab, host)
-    alice = Login(host, ALICE).start(python(MAPPER), stdin=subprocess.PIPE)
-    assert alice.read_line() == "public\n"
     eve.tell("view.write(b'forged'), view.flush()\n")
-    eve.read_line()
-    assert lab.client("reader", user="0:0").plain("cat project/notes").output == "public"
+    assert "OSError" in eve.finish(None).errors
+    assert Login(host, ALICE).plain("cat project/notes").output == "public"
+
+
+@pytest.mark.parametrize("shutting", ["chmod 700 project", "chmod 644 project/notes"])
+def test_a_user_who_is_shut_out_does_not_keep_anothers_stores_from_being_saved(lab, host, shutting):
+    """The kernel writes an inode's dirty pages back through the file that mapped it last, which is Eve's."""
+    Login(host, ALICE).plain("mkdir -m 755 project; printf public >project/notes; chmod 666 project/notes")
+    alice = Login(host, ALICE).start(python(MAPPER), stdin=subprocess.PIPE)
+    assert alice.read_line() == Login(host, EVE).start(python(MAPPER), stdin=subprocess.PIPE).read_line() == "public\n"
+    Login(host, ALICE).plain(shutting)
+    alice.tell("view.write(b'stored'), view.flush()\n")
+    assert alice.read_line() == "(6, None)\n"
+    assert lab.client("reader", user="0:0").plain("cat project/notes").output == "stored"
 
 
 def misbehave(lab, host, what):

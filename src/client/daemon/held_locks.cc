@@ -44,21 +44,11 @@ bool add_open_files(pid_t process, OpenFiles& files) {
   return true;
 }
 
-// The kernel's handle for a FUSE file begins with its node, and is made without a request.
-bool may_lead_to_node(const std::string& descriptor, uint64_t node) {
-  alignas(file_handle) char room[sizeof(file_handle) + MAX_HANDLE_SZ];
-  auto* const handle = new (room) file_handle{.handle_bytes = MAX_HANDLE_SZ};
-  int mount = 0;
-  if (name_to_handle_at(AT_FDCWD, descriptor.c_str(), handle, &mount, AT_SYMLINK_FOLLOW) != 0)
-    return errno != ENOENT;
-  uint32_t halves[2];
-  std::memcpy(halves, room + sizeof(file_handle), sizeof halves);
-  return (uint64_t{halves[0]} << 32 | halves[1]) == node;
-}
-
-std::optional<std::string> descriptor_of(const LostFile& file, const OpenFiles& open) {
+// `lost` is a HeldLocks::Lost.
+std::optional<std::string> descriptor_of(const LostFile& file, const auto& lost,
+                                         const OpenFiles& open) {
   for (auto [at, end] = open.equal_range({file.ino, file.device}); at != end; ++at) {
-    if (file.node == 0 || may_lead_to_node(at->second, file.node)) return at->second;
+    if (!lost.is_new(at->second)) return at->second;
   }
   return std::nullopt;
 }
@@ -69,14 +59,13 @@ bool is_read_only(const std::string& descriptor) {
   return ::lstat(descriptor.c_str(), &link) == 0 && !(link.st_mode & S_IWUSR);
 }
 
-std::vector<ProcessDescriptor> descriptors_of(const LostFile& file,
-                                              const std::map<pid_t, OpenFiles>& processes,
-                                              bool only_writers) {
+std::vector<ProcessDescriptor> descriptors_of(const LostFile& file, const auto& lost,
+                                              const std::map<pid_t, OpenFiles>& processes) {
   std::vector<ProcessDescriptor> found;
   for (const auto& [process, open] : processes) {
     for (auto [at, end] = open.equal_range({file.ino, file.device}); at != end; ++at) {
       const std::string& path = at->second;
-      if (descriptor_of(file, {*at}) && !(only_writers && is_read_only(path)))
+      if (!lost.is_new(path) && !(lost.only_writers && is_read_only(path)))
         found.push_back({process, std::stoi(path.substr(path.rfind('/') + 1))});
     }
   }
@@ -84,8 +73,7 @@ std::vector<ProcessDescriptor> descriptors_of(const LostFile& file,
 }
 
 bool leads_to(const std::string& descriptor, const LostFile& file) {
-  const auto found = file_at(descriptor);
-  return found && descriptor_of(file, {{*found, descriptor}});
+  return file_at(descriptor) == std::pair(file.ino, file.device);
 }
 
 // A file on another file system may pass for ours, which only guards more than is needed.
@@ -174,10 +162,10 @@ std::optional<uint64_t> start_of_living(pid_t process) {
 
 std::string HeldLocks::note_of(LostFile file) const {
   return concat(notes_folder_, "/", uint64_t(file.ino), "-", file.device,
-                file.node ? concat("-", file.node) : "");
+                file.suffix ? concat("-", file.suffix) : "");
 }
 
-void HeldLocks::begin(dev_t device, const std::function<uint64_t(Ino)>& former_node) {
+void HeldLocks::begin(dev_t device, bool replaces_client) {
   device_ = device;
   started_ = origin_of(::getpid()).started;
   if (const auto id = read_file("/proc/sys/kernel/random/boot_id")) boot_id_ = *id;
@@ -189,19 +177,20 @@ void HeldLocks::begin(dev_t device, const std::function<uint64_t(Ino)>& former_n
   }
   const std::lock_guard lock(lost_mutex_);
   for (const std::string& name : *names) {
-    uint64_t ino = 0, old_device = 0, node = 0;
-    if (std::sscanf(name.c_str(), "%" SCNu64 "-%" SCNu64 "-%" SCNu64, &ino, &old_device, &node) < 2)
+    uint64_t ino = 0, old_device = 0, suffix = 0;
+    if (std::sscanf(name.c_str(), "%" SCNu64 "-%" SCNu64 "-%" SCNu64, &ino, &old_device, &suffix) <
+        2)
       continue;
-    LostFile file{Ino{ino}, old_device, node};
+    LostFile file{Ino{ino}, old_device, suffix};
     const std::string path = note_of(file);
     // The kernel uses a number again only once nothing is open on the old mount.
-    if (old_device == device && !former_node) {
+    if (old_device == device && !replaces_client) {
       ::unlink(path.c_str());
       continue;
     }
     const Result<std::string> note = read_file(path);
-    if (old_device == device && node == 0) {
-      file.node = former_node(file.ino);
+    if (old_device == device && suffix == 0) {
+      file.suffix = 1;
       if (const Status kept = rename_path(path, note_of(file)); !kept)
         log_warning("a restart may lift the fence of a lost lock: ", kept.error().message);
     }
@@ -211,6 +200,33 @@ void HeldLocks::begin(dev_t device, const std::function<uint64_t(Ino)>& former_n
     lost.only_writers = note && note->find(kOnlyWriters) != std::string::npos;
     if (note) lost.bystanders = bystanders_in(*note);
   }
+}
+
+void HeldLocks::note_open(Ino file, pid_t thread) {
+  const std::lock_guard lock(lost_mutex_);
+  const auto lost = lost_.find({file, device_, 1});
+  if (lost == lost_.end() || count_descriptors(thread, file) != 0) return;
+  auto& newcomers = lost->second.newcomers;
+  std::erase_if(newcomers,
+                [](const auto& one) { return start_of_living(one.first) != one.second.started; });
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  const uint64_t per_second = sysconf(_SC_CLK_TCK);
+  const pid_t process = process_of(thread);
+  newcomers[process] = {origin_of(process).started,
+                        now.tv_sec * per_second + now.tv_nsec * per_second / kSecond};
+}
+
+bool HeldLocks::Lost::is_new(const std::string& path) const {
+  if (newcomers.empty()) return false;
+  uint64_t forked = UINT64_MAX;
+  for (const pid_t process : process_and_ancestors(std::stoi(path.substr(strlen("/proc/"))))) {
+    const uint64_t started = origin_of(process).started;
+    if (const auto found = newcomers.find(process); found != newcomers.end())
+      return found->second.started == started && forked >= found->second.opened;
+    forked = started;
+  }
+  return false;
 }
 
 bool HeldLocks::may_hide(pid_t process, LostFile file, const Lost& lost) const {
@@ -244,7 +260,7 @@ std::map<LostFile, HeldLocks::Lost> HeldLocks::lost_files() const {
     bool is_open = leads_to(lost.descriptor, file) || is_suspect(lost.suspect);
     if (!is_open) {
       if (!all) is_search_whole = add_open_files_of_all(all.emplace(), [](pid_t) { return true; });
-      lost.descriptor = descriptor_of(file, *all).value_or("");
+      lost.descriptor = descriptor_of(file, lost, *all).value_or("");
       is_open = !lost.descriptor.empty();
     }
     if (!is_open) {
@@ -355,7 +371,8 @@ std::vector<StreamId> HeldLocks::guards_of(pid_t thread, Ino but_for) const {
     if (!known || has_inode(open, file)) guards.push_back(stream);
   }
   if (std::ranges::any_of(lost, [&](const auto& one) {
-        return descriptor_of(one.first, open) || family_may_hide(thread, one.first, one.second);
+        return descriptor_of(one.first, one.second, open) ||
+               family_may_hide(thread, one.first, one.second);
       }))
     guards.push_back(kLost);
   return guards;
@@ -378,8 +395,9 @@ bool HeldLocks::has_lost_lock_below(pid_t supervisor) const {
     while (at > 0 && at != supervisor) at = parent_of(at);
     return at > 0;
   });
-  return std::ranges::any_of(
-      lost, [&](const auto& one) { return descriptor_of(one.first, open).has_value(); });
+  return std::ranges::any_of(lost, [&](const auto& one) {
+    return descriptor_of(one.first, one.second, open).has_value();
+  });
 }
 
 bool HeldLocks::has_lost_lock_on(Ino file, pid_t thread) const {
@@ -391,9 +409,8 @@ bool HeldLocks::has_lost_lock_on(Ino file, pid_t thread) const {
     add_open_files(process, family[process]);
   return std::ranges::any_of(lost_files(), [&](const auto& one) {
     const auto& [dead, lost] = one;
-    return is_of_file(one) &&
-           (!are_all_of(lost.bystanders, descriptors_of(dead, family, lost.only_writers)) ||
-            family_may_hide(thread, dead, lost));
+    return is_of_file(one) && (!are_all_of(lost.bystanders, descriptors_of(dead, lost, family)) ||
+                               family_may_hide(thread, dead, lost));
   });
 }
 

@@ -35,13 +35,14 @@ pid_t process_of(pid_t thread);
 using Lineage = std::vector<pid_t>;
 Lineage process_and_ancestors(pid_t thread);
 
-// A file on a dead mount, or as a shared host gave it to a user whose client it has since replaced.
+// A file on a dead mount, or one that a user of a shared host had open before their client was
+// replaced.
 struct LostFile {
   auto operator<=>(const LostFile&) const = default;
 
   Ino ino{};
   dev_t device = 0;
-  uint64_t node = 0;  // FUSE's number for it, in the second case
+  uint64_t suffix = 0;  // of its note, in the second case, since the new client may lock it too
 };
 
 // For any thread.
@@ -54,8 +55,9 @@ class HeldLocks {
   explicit HeldLocks(std::string notes_folder) : notes_folder_(std::move(notes_folder)) {}
   // Reads the notes of earlier daemons, before the first request of the mount with this device.
   // A client that replaces another on that mount also takes over its notes, as those of lost locks.
-  // It gives the node by which that one's programs have a file open.
-  void begin(dev_t device, const std::function<uint64_t(Ino)>& former_node = {});
+  void begin(dev_t device, bool replaces_client = false);
+  // Before an open is answered. Such a client's new descriptors hold none of those lost locks.
+  void note_open(Ino file, pid_t thread);
 
   void add(Ino file, StreamId stream);
   // After add(), and before the lock's taker is told that it has it. `is_writers` if the lock is
@@ -134,12 +136,21 @@ class HeldLocks {
   std::optional<std::shared_ptr<void>> admit_write(Ino file, std::vector<StreamId> guards);
 
  private:
+  // A process that has opened the file afresh, and had no older descriptor. Both are in clock
+  // ticks.
+  struct Newcomer {
+    uint64_t started = 0, opened = 0;
+  };
   struct Lost {
+    // Whether the descriptor at that path in /proc is a newcomer's, or was inherited from one.
+    bool is_new(const std::string& path) const;
+
     std::string descriptor;              // the path in /proc of one that has it open
     uint64_t oldest_taker = UINT64_MAX;  // its start, in clock ticks
     pid_t suspect = 0;                   // a hidden process that may have it open
     bool only_writers = false;           // as in Takers
     std::vector<Bystander> bystanders;
+    std::map<pid_t, Newcomer> newcomers;
   };
   struct Takers {
     bool operator==(const Takers&) const = default;

@@ -42,6 +42,7 @@ std::vector<const char*> mount_flags(Admission admission, bool is_read_only) {
   std::vector<const char*> flags;
   if (is_read_only) flags.push_back("ro");
   if (admission != Admission::own_group) flags.push_back("allow_other");
+  if (admission == Admission::every_user) flags.push_back("default_permissions");
   if (admission == Admission::own_user) flags.push_back(kOwnUserMountFlag);
   return flags;
 }

@@ -14,10 +14,13 @@ std::shared_ptr<Handle> Handles::open(Ino ino, uint64_t node, int access_mode) {
   handle->node = node;
   handle->reads = access_mode != O_WRONLY;
   handle->writes = access_mode != O_RDONLY;
-  if (handle->writes) written_.insert(ino);
+  if (handle->writes) kernel_files_.add_writer(ino);
   handle->inode = inodes_[ino].lock();
-  if (!handle->inode)
-    inodes_[ino] = handle->inode = std::make_shared<OpenInode>(share_, budget_, spool_, ino);
+  if (!handle->inode) {
+    inodes_[ino] = handle->inode =
+        std::make_shared<OpenInode>(share_, budget_, spool_, kernel_files_.open(ino));
+    handle->inode->kernel->add_opener(handle->inode);
+  }
   handle->inode->note_open();
   handle->earlier_losses = handle->inode->losses(!handle->reads);
   handle->all_earlier_losses = handle->inode->losses();
@@ -28,9 +31,9 @@ void Handles::close(HandleId id) {
   const std::lock_guard lock(mutex_);
   if (const auto closed = handles_.extract(id)) {
     const Handle& handle = *closed.mapped();
-    handle.inode->size_floor.note_awake(id);
-    if (handle.drop && !handle.may_be_kernels) finish_drop(*handle.drop);
-    if (handle.writes) written_.erase(written_.find(handle.inode->ino()));
+    handle.inode->kernel->size_floor.note_awake(id);
+    if (handle.drop && !handle.may_be_kernels) kernel_files_.note_dropped(*handle.drop);
+    if (handle.writes) kernel_files_.remove_writer(handle.inode->ino());
   }
   // An inode can outlive its last handle by a request or a verdict, so sweep for the dead.
   if (inodes_.size() < 2 * handles_.size() + 64) return;
@@ -59,14 +62,9 @@ std::vector<std::shared_ptr<Handle>> Handles::handles_of(Ino ino) {
   return found;
 }
 
-bool Handles::is_open_for_writing(Ino ino) {
-  const std::lock_guard lock(mutex_);
-  return written_.contains(ino);
-}
-
 bool Handles::may_have_stores(Ino ino) {
   const std::lock_guard lock(mutex_);
-  return written_.contains(ino) && std::ranges::any_of(handles_, [&](const auto& open) {
+  return kernel_files_.has_writers(ino) && std::ranges::any_of(handles_, [&](const auto& open) {
            const Handle& handle = *open.second;
            return handle.reads && handle.writes && handle.inode->ino() == ino;
          });
@@ -81,7 +79,7 @@ Status Handles::report_writers_loss(Ino ino) {
 
 std::shared_ptr<Handle> Handles::makers_handle(Ino ino, pid_t thread) {
   const std::lock_guard lock(mutex_);
-  if (!written_.contains(ino)) return nullptr;
+  if (!kernel_files_.has_writers(ino)) return nullptr;
   for (const auto& [id, handle] : handles_) {
     if (handle->is_new && handle->opener == thread && handle->inode->ino() == ino) return handle;
   }
@@ -89,6 +87,7 @@ std::shared_ptr<Handle> Handles::makers_handle(Ino ino, pid_t thread) {
 }
 
 bool Handles::is_only_handle(const Handle& handle) {
+  if (handle.inode->kernel->openers().size() > 1) return false;
   const std::lock_guard lock(mutex_);
   return std::ranges::none_of(handles_, [&](const auto& open) {
     return open.first != handle.id && open.second->inode == handle.inode;
@@ -115,11 +114,6 @@ bool Handles::is_executed(Ino ino) {
   return std::ranges::any_of(handles_, [&](const auto& open) {
     return open.second->is_execves && open.second->inode->ino() == ino;
   });
-}
-
-bool Handles::has_node_open(uint64_t node) {
-  const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(handles_, [&](const auto& open) { return open.second->node == node; });
 }
 
 void Handles::drain(Ino ino) {
@@ -205,62 +199,6 @@ Status Handles::refresh_each(const std::function<bool(Ino)>& is_needed) {
 void Handles::drain_all(std::chrono::seconds at_most) {
   for (const auto& open : open_inodes()) open->send_now();
   budget_.wait_for_verdicts(at_most);
-}
-
-std::optional<PageDrop> Handles::check_pages(const Inode& file) {
-  std::unique_lock lock(mutex_);
-  const auto [known, added] = pages_.try_emplace(file.ino);
-  Pages& pages = known->second;
-  if (added || pages.version != file.content_version) pages = {file.content_version, ++last_drop_};
-  const PageDrop drop{file.ino, pages.drop};
-  lock.unlock();
-  // Pages that are read now would hold writes that may yet be refused.
-  if (const auto open = open_inode(file.ino); open && open->has_unsaved()) forget_pages(file.ino);
-  return drop.serial ? std::optional(drop) : std::nullopt;
-}
-
-void Handles::note_dropped(const PageDrop& drop) {
-  const std::lock_guard lock(mutex_);
-  finish_drop(drop);
-}
-
-void Handles::finish_drop(const PageDrop& drop) {
-  const auto known = pages_.find(drop.ino);
-  if (known != pages_.end() && known->second.drop == drop.serial) known->second.drop = 0;
-}
-
-Version Handles::newest_shown(Ino ino) {
-  if (Inode open; open_inode(ino) && share_.cache().find_inode(ino, open))
-    return open.content_version;
-  const std::lock_guard lock(mutex_);
-  const auto known = pages_.find(ino);
-  return known == pages_.end() ? 0 : known->second.version;
-}
-
-void Handles::forget_pages(Ino ino) {
-  const std::lock_guard lock(mutex_);
-  pages_.erase(ino);
-  least_sizes_.erase(ino);
-}
-
-void Handles::note_size_given(Ino ino, uint64_t size) {
-  if (const auto open = open_inode(ino)) open->note_size_given(size);
-  const std::lock_guard lock(mutex_);
-  uint64_t& least = least_sizes_.try_emplace(ino, size).first->second;
-  least = std::min(least, size);
-}
-
-void Handles::note_size_taken(Ino ino, uint64_t size) {
-  if (const auto open = open_inode(ino)) open->note_size_taken(size);
-  const std::lock_guard lock(mutex_);
-  if (const auto least = least_sizes_.find(ino); least != least_sizes_.end()) least->second = size;
-}
-
-bool Handles::may_lack_size(const Inode& file) {
-  const std::lock_guard lock(mutex_);
-  // A write makes the kernel ignore a reply too.
-  const auto least = least_sizes_.find(file.ino);
-  return least == least_sizes_.end() || least->second < file.size || written_.contains(file.ino);
 }
 
 }  // namespace ahead::client::mount

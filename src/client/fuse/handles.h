@@ -25,12 +25,6 @@ struct Snapshot {
   std::vector<Entry> entries;
 };
 
-// The dropping of a file's old pages, which others may count on only once it is over.
-struct PageDrop {
-  Ino ino{};
-  uint64_t serial = 0;
-};
-
 struct Handle {
   Status report_loss() const { return inode->report_loss_since(earlier_losses, id, !reads); }
 
@@ -49,10 +43,11 @@ struct Handle {
   std::atomic<bool> is_execves = false;
   std::atomic<bool> has_outlived_opener = false;
   std::atomic<pid_t> opener = 0, last_closer = 0;
-  std::atomic<pid_t> last_writer = -1;  // of a call, not a page
-  std::atomic<bool> is_new = false;     // its open made the file, and nobody has closed it yet
-  bool keeps_locks = false;             // at its close: see kKeepsLocks
-  bool direct = false;                  // its writes pass by the page cache
+  std::atomic<pid_t> last_writer = -1;    // of a call, not a page
+  std::atomic<bool> is_new = false;       // its open made the file, and nobody has closed it yet
+  std::atomic<bool> is_disowned = false;  // its holders have been killed: see RevokedUsers
+  bool keeps_locks = false;               // at its close: see kKeepsLocks
+  bool direct = false;                    // its writes pass by the page cache
   std::atomic<bool> writes_synchronously = false;  // it has, as with O_SYNC or RWF_SYNC
   // Any later loss fails it for good: were it reported once, a child's close could swallow it.
   uint64_t earlier_losses = 0;
@@ -80,7 +75,8 @@ struct Handle {
 
 class Handles {
  public:
-  Handles(Share& share, uint64_t ids_from) : share_(share), last_id_(ids_from) {}
+  Handles(Share& share, KernelFiles& kernel_files, uint64_t ids_from)
+      : share_(share), kernel_files_(kernel_files), last_id_(ids_from) {}
 
   WriteSpool& spool() { return spool_; }
   // On a shared host, those of the first user serve all.
@@ -94,18 +90,17 @@ class Handles {
   std::shared_ptr<OpenInode> open_inode(Ino ino);
   std::vector<std::shared_ptr<Handle>> handles_of(Ino ino);
   std::unique_lock<std::mutex> turn_to_note() { return std::unique_lock(noting_); }  // lock_notes.h
-  bool is_open_for_writing(Ino ino);
+  bool is_open_for_writing(Ino ino) { return kernel_files_.has_writers(ino); }       // by any user
   // It is open for both reading and writing, so the kernel may have stores that it has not sent.
   bool may_have_stores(Ino ino);
   // That of any handle that is open for writing to it.
   Status report_writers_loss(Ino ino);
   // Null unless that thread has made the file, and has yet to close it.
   std::shared_ptr<Handle> makers_handle(Ino ino, pid_t thread);
-  bool is_only_handle(const Handle& handle);  // of its inode
+  bool is_only_handle(const Handle& handle);  // of its inode, whoever has that open
   // As a program, or as a library of the process that opened it.
   bool is_running(Ino ino);
   bool is_executed(Ino ino);  // only the first
-  bool has_node_open(uint64_t node);
   // Waits for the inode's unsaved writes, if it has any.
   void drain(Ino ino);
   std::vector<std::shared_ptr<OpenInode>> open_inodes();
@@ -119,40 +114,18 @@ class Handles {
   Status refresh_each(const std::function<bool(Ino)>& is_needed);
   void drain_all(std::chrono::seconds at_most);
 
-  // Nothing if the kernel's pages of the file are as new as `file`. Otherwise the caller is to have
-  // them dropped.
-  std::optional<PageDrop> check_pages(const Inode& file);
-  void note_dropped(const PageDrop& drop);
-  void forget_pages(Ino ino);
-  // The latest version of the file's content that this user counts on the kernel's pages to show.
-  Version newest_shown(Ino ino);
-
-  // The kernel ignores a reply if it has taken another meanwhile, so it may have any of the sizes
-  // that it has been given. These keep the smallest, since the last write or tell_size().
-  void note_size_given(Ino ino, uint64_t size);
-  void note_size_taken(Ino ino, uint64_t size);
-  bool may_lack_size(const Inode& file);
-
  private:
-  struct Pages {
-    Version version = 0;
-    uint64_t drop = 0;  // the serial of the one that is awaited, if any is
-  };
-
   void drain_unless_cut_off(OpenInode& open, const std::function<bool()>& is_needed);
-  void finish_drop(const PageDrop& drop);
 
   Share& share_;
+  KernelFiles& kernel_files_;
   WriteBudget budget_;
   WriteSpool spool_;
   UntoldLosses untold_losses_;
   std::mutex noting_, mutex_;
-  uint64_t last_id_, last_drop_ = 0;
+  uint64_t last_id_;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
-  std::unordered_map<Ino, Pages> pages_;
-  std::unordered_map<Ino, uint64_t> least_sizes_;
-  std::unordered_multiset<Ino> written_;       // once for each handle that writes
   FolderLocks folder_locks_{share_.client()};  // last, since its threads use the rest
 };
 

@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "client/fuse/operations.h"
+#include "client/fuse/other_users.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -10,11 +11,11 @@ namespace {
 void refresh(MountState& mount, OpenInode& open) {
   Inode file;
   if (!mount.share.cache().find_inode(open.ino(), file) || !file.is_file() || open.has_unsaved() ||
-      !open.may_pages_lack(file.content_version))
+      !open.kernel->may_pages_lack(file.content_version))
     return;
   // A simulator that has run for days must not crash because a colleague's `cp` overwrote it.
-  if (mount.handles.is_running(file.ino)) return;
-  drop_old_pages(mount, open, file.content_version);
+  if (does_anybody_run(mount, file.ino)) return;
+  drop_old_pages(mount, *open.kernel, file.content_version);
   tell_size(mount, file.ino);
 }
 
@@ -32,7 +33,7 @@ void refresh_all(MountState& mount, const std::vector<Ino>& files) {
 std::map<VolumeId, std::vector<Ino>> files_with_pages(MountState& mount) {
   std::map<VolumeId, std::vector<Ino>> files;
   for (const auto& open : mount.handles.open_inodes()) {
-    if (open->may_pages_lack(std::numeric_limits<Version>::max()))
+    if (open->kernel->may_pages_lack(std::numeric_limits<Version>::max()))
       files[volume_of(open->ino())].push_back(open->ino());
   }
   return files;

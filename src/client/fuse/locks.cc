@@ -3,7 +3,6 @@
 
 #include "client/fuse/lock_notes.h"
 #include "client/fuse/operations.h"
-#include "client/fuse/shared_host.h"
 #include "client/fuse/system_call.h"
 #include "client/fuse/workers.h"
 #include "wire/local/listing_order.h"
@@ -28,9 +27,9 @@ uint64_t range_owner(const Request& request, Handle& handle, const fuse_file_inf
 // A drop of the pages breaks an F_SETLEASE, whose holder is the file's only opener on this machine.
 // It is spared that if nothing but its own saved writes has changed the file.
 bool would_break_lease_needlessly(MountState& mount, const Inode& file, pid_t taker) {
-  const auto open = taker != 0 && !mount.host ? mount.handles.open_inode(file.ino) : nullptr;
+  const auto open = taker != 0 ? mount.handles.open_inode(file.ino) : nullptr;
   return open && !open->has_unsaved() && open->losses() == 0 &&
-         !open->may_pages_lack(file.content_version) &&
+         !open->kernel->may_pages_lack(file.content_version) &&
          locks_under_write_lease(taker, uint64_t(file.ino));
 }
 
@@ -46,10 +45,10 @@ Status show_latest(MountState& mount, Ino ino, pid_t taker = 0) {
     if (open) open->size_told_at = file->content_version;
     AHEAD_TRY(file = mount.share.inode(ino));
   }
-  const std::optional<PageDrop> drop = mount.handles.check_pages(*file);
+  const std::optional<PageDrop> drop = mount.kernel_files.check_pages(*file);
   if (!drop || would_break_lease_needlessly(mount, *file, taker)) return {};
   if (!mount.self_access.drop_pages(ino)) return Error{EIO};
-  mount.handles.note_dropped(*drop);
+  mount.kernel_files.note_dropped(*drop);
   return {};
 }
 
@@ -67,23 +66,6 @@ Status show_others_latest(MountState& mount, pid_t taker, Ino locked, bool is_ma
   };
   if (is_mapped || !stale.empty()) AHEAD_TRY(mount.handles.refresh_each(is_needed));
   for (const auto& open : stale) AHEAD_TRY(show_latest(mount, open->ino()));
-  return {};
-}
-
-// Programs on one machine hand a mapping over with a lock, on any file, and no msync. But each user
-// of a shared host has pages of their own.
-Status show_other_users_stores(MountState& mount) {
-  if (!mount.host) return {};
-  for (const auto& open : mount.handles.open_inodes()) {
-    const Ino ino = open->ino();
-    if (!save_other_users_stores(mount, ino) && !mount.handles.may_have_stores(ino)) continue;
-    const Version theirs = newest_of_other_users(mount, ino);
-    Result<Inode> own = mount.share.inode(ino);
-    if (own && own->content_version < theirs) own = mount.share.inode(ino, true);
-    // A file that has gone out of reach must not keep its user from every lock.
-    if (!own && own.error().code == EIO) return own.error();
-    if (own && theirs != 0) AHEAD_TRY(show_latest(mount, ino));
-  }
   return {};
 }
 
@@ -174,7 +156,6 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   if (taken && takes) taken = note_lock(request, handle, handle.writes && !handle.keeps_locks);
   if (taken && takes && mount.share.client().has_jobs())
     mount.share.client().held_locks().note_ancestors(lock.ino, request.thread);
-  if (taken && takes) taken = show_other_users_stores(mount);
   if (taken && takes) taken = show_latest(mount, lock.ino, request.thread);
   if (taken && takes) taken = show_others_latest(mount, request.thread, lock.ino, is_mapped);
   if (taken) taken = request.set_interruptible(Interruptible::if_killed);

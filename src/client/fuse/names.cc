@@ -1,8 +1,9 @@
 #include <charconv>
 #include <cstdio>
 
+#include "client/fuse/kernel_checks.h"
 #include "client/fuse/operations.h"
-#include "client/fuse/shared_host.h"
+#include "client/fuse/other_users.h"
 #include "wire/local/watch_probe.h"
 
 namespace ahead::client::mount {
@@ -18,8 +19,8 @@ Result<Node> node_of(Request& request, fuse_ino_t folder, const char* name, cons
   };
   if (!inode.is_folder()) {
     if (!request.is_self_access() && request.walk().met_source_again())
-      return stand_in(own_node(request.mount, inode.ino));
-    return node_to_give(request, inode, folder == kByInodeNode);
+      return stand_in({inode.ino});
+    return Node{inode.ino};
   }
   const Node node{inode.ino, alias_of(folder)};
   if (!request.is_self_access() && request.walk().met_last_victim()) {
@@ -62,11 +63,8 @@ Status reply_entry(Request& request, fuse_ino_t folder, const char* name,
   return {};
 }
 
-Status reply_found(Request& request, fuse_ino_t folder, const char* name, Result<Inode> inode) {
-  if (inode && inode->ino != Ino::none) {
-    if (const Status allowed = check_unasked_use(request, *inode); !allowed)
-      inode = allowed.error();
-  }
+Status reply_found(Request& request, fuse_ino_t folder, const char* name,
+                   const Result<Inode>& inode) {
   if (inode && inode->ino != Ino::none && !request.is_self_access()) {
     const std::optional<SystemCall>& call = request.walk().call();
     const Place place{ino_of(folder), name};
@@ -86,6 +84,7 @@ Status reply_found(Request& request, fuse_ino_t folder, const char* name, Result
 bool is_removed_and_closed(Request& request, const Inode& inode) {
   Share& share = request.mount.share;
   return inode.links == 0 && !request.mount.handles.open_inode(inode.ino) &&
+         !(request.is_self_access() && request.mount.kernel_files.find(inode.ino)) &&
          (request.is_self_access() || (!share.user().owns(inode) && !share.client().has_jobs()));
 }
 
@@ -93,15 +92,14 @@ bool is_removed_and_closed(Request& request, const Inode& inode) {
 Status look_up_at_once(Request& request, std::string_view name) {
   MountState& mount = request.mount;
   const Ino ino{strtoull(&name[name.rfind('-') + 1], nullptr, 10)};
-  const auto open = mount.handles.open_inode(ino);
-  std::optional<Inode> inode = open ? open->rough_attributes() : std::nullopt;
+  const std::optional<Inode> inode = rough_attributes_on_host(mount, ino);
   if (!inode) return Error{ENOENT};
-  open->lookers.note_size_given(inode->size);
-  inode->size = std::min(inode->size, open->kernel_size.allowed());
-  open->lookers.note(request.thread);
-  mount.handles.note_size_given(ino, inode->size);
-  fuse_entry_param entry{.ino = number_of(own_node(mount, ino)), .attr = to_stat(*inode, 0)};
-  if (!name.starts_with(SelfAccess::kToGrow)) withhold_growth(mount, entry.ino, entry.attr);
+  fuse_entry_param entry{.ino = number_of({ino}), .attr = rough_status_of(request, *inode)};
+  if (name.starts_with(SelfAccess::kToGrow)) {
+    widen_mode(mount, entry.attr);
+  } else {
+    withhold_growth(mount, entry.ino, entry.attr);
+  }
   request.reply(fuse_reply_entry, &entry);
   return {};
 }
@@ -152,12 +150,9 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
 void forget(fuse_req_t request, fuse_ino_t number, uint64_t times) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
   if (SyncBarriers::is_barrier(number)) return fuse_reply_none(request);
-  const Node node = node_at(number);
-  if (node.program) mount.host->programs().forget(node, times);
-  if (node == CoveredFiles::node_of(node.ino)) mount.host->covered_files().forget(node.ino, times);
-  for (MountState* user : mount.all_users()) {
-    if (node == own_node(*user, node.ino)) user->handles.forget_pages(node.ino);
-    if (node == Node{node.ino}) user->dentries.forgot(node.ino, times);
+  if (const Node node = node_at(number); node.alias == 0) {
+    mount.kernel_files.forget(node.ino);
+    for (MountState* user : mount.all_users()) user->dentries.forgot(node.ino, times);
   }
   fuse_reply_none(request);
 }
@@ -204,6 +199,10 @@ Status report_own_loss(Request& request, Ino ino) {
 // the bytes, and an old version must not give way to one whose writes are being lost.
 Status save_before_naming(Request& request, Ino ino, bool replaces = false) {
   AHEAD_TRY(request.mount.share.await_earlier_writes(ino));
+  if (const auto kernel = request.mount.kernel_files.find(ino); kernel && request.mount.host) {
+    AHEAD_TRY(take_stores(request, ino));
+    kernel->drain_all_but(request.mount.handles.open_inode(ino).get());
+  }
   if (const auto open = request.mount.handles.open_inode(ino)) {
     const uint64_t losses = open->losses();
     AHEAD_TRY(take_stores(request, ino));
@@ -247,7 +246,8 @@ Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const cha
 template <uint32_t flags>
 Status remove_name(Request& request, fuse_ino_t folder, const char* name) {
   if (request.is_self_access()) return request.mount.echoes.admit(request.thread);
-  request.unlinking = request.mount.unlinks.begin(request.thread, ino_of(folder), name);
+  request.unlinking = request.mount.common->unlinks.begin(request.mount.share, request.thread,
+                                                          ino_of(folder), name);
   AHEAD_TRY(request.change(
       {{.verb = Verb::remove, .flags = flags, .folder = ino_of(folder), .name = name}}));
   if (flags & Mutation::kFolder) request.mount.dentries.removed({ino_of(folder), name});
@@ -266,7 +266,8 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
   if (flags & RENAME_EXCHANGE)
     AHEAD_TRY(save_before_moving(request, ino_of(to_folder), to_name, true));
   if (flags == 0)
-    request.unlinking = request.mount.unlinks.begin(request.thread, ino_of(to_folder), to_name);
+    request.unlinking = request.mount.common->unlinks.begin(request.mount.share, request.thread,
+                                                            ino_of(to_folder), to_name);
   AHEAD_TRY(request.change({{.verb = Verb::rename,
                              .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                       (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),

@@ -1,8 +1,7 @@
 // A FUSE node is one inode of the kernel, and as a rule its number is its Ino. But the kernel keeps
 // a folder in one place only, and would move it, with everyone whose working folder it is. So an
 // inode may have further nodes, called aliases: one under kByInodeFolder, and stand-ins for while
-// the kernel has yet to move it. On a shared host it also has nodes for single users: see
-// user_nodes.h.
+// the kernel has yet to move it.
 #pragma once
 
 #include "client/fuse/request.h"
@@ -20,8 +19,6 @@ inline constexpr Alias kStandIns = 511, kByInodeAlias = kStandIns + 1;
 struct Node {
   Ino ino{};
   Alias alias = 0;
-  std::optional<uint32_t> user;    // its MountState::number, unless all users share the node
-  std::optional<Version> program;  // the content's version, if it is shared in order to be run
 
   auto operator<=>(const Node&) const = default;
 };

@@ -1,8 +1,8 @@
 // The FUSE operations, by family. Each is a function that takes a Request and returns a Status.
 #pragma once
 
+#include "client/fuse/nodes.h"
 #include "client/fuse/request.h"
-#include "client/fuse/user_nodes.h"
 
 namespace ahead::client::mount {
 
@@ -45,7 +45,9 @@ inline struct stat by_inode_status() {
 
 // What stat shows, unsaved writes included.
 Result<struct stat> status_of(Request& request, const Inode& inode);
-// For a reply other than GETATTR's, which no program sees. It may leave out an open file's growth.
+// For a request of the daemon's own that must wait for nothing: see rough_attributes_on_host().
+struct stat rough_status_of(Request& request, Inode inode);
+// For a reply that no program sees. It may leave out an open file's growth, and widen its mode.
 void withhold_growth(MountState& mount, fuse_ino_t number, struct stat& status);
 // If a running program's file has changed, and the request only looks at it, has the kernel keep
 // none of the reply's attributes, for which it would drop the program's pages. True if it has.
@@ -60,7 +62,7 @@ void tell_size(MountState& mount, Ino file);
 
 // If the kernel's pages may lack a change up to that version. The caller must hold no folder's lock
 // in the kernel, and must not be truncating the file.
-void drop_old_pages(MountState& mount, OpenInode& open, Version content);
+void drop_old_pages(MountState& mount, KernelFile& open, Version content);
 
 // Has the kernel send the stores to the file's mappings, if there can be any. The caller must not
 // be truncating the file.
@@ -86,6 +88,8 @@ Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner>
 Status warn_of_last_close(Request& request, Handle& handle);
 // As stat would show it.
 Result<Inode> inode_to_show(Request& request, Ino ino);
+// As access(2) does.
+Status judge_access(MountState& mount, const Inode& inode, int wanted);
 // Fails with EACCES only once that is confirmed. Success may rest on an open guess.
 Result<Inode> presume_access(Request& request, Ino ino, int wanted);
 

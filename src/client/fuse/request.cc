@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "client/fuse/gateway/nfs_server.h"
+#include "client/fuse/nodes.h"
 #include "client/fuse/shared_host.h"
 #include "client/fuse/workers.h"
 #include "fs/snapshot.h"
@@ -70,9 +71,10 @@ Result<MountState*> user_of(fuse_req_t request, uint64_t handle) {
   return own->host ? own->host->find(*fuse_req_ctx(request), handle) : own;
 }
 
-Request::Request(fuse_req_t request, MountState& user, Interruptible interruptible)
-    : mount(user),
+Request::Request(fuse_req_t request, MountState& served, Interruptible interruptible)
+    : mount(served),
       thread(fuse_req_ctx(request)->pid),
+      user(fuse_req_ctx(request)->uid),
       group(fuse_req_ctx(request)->gid),
       umask(fuse_req_ctx(request)->umask),
       unanswered_(request),

@@ -16,6 +16,7 @@
 #include "client/fuse/unlinks.h"
 #include "client/fuse/walk.h"
 #include "client/fuse/watchers.h"
+#include "wire/net/own_revocation.h"
 
 namespace ahead::client::mount {
 
@@ -54,12 +55,27 @@ class Interrupts {
 
 // What all requests of one user share.
 struct MountState {
-  explicit MountState(Client& client, uint64_t handles_from = 0)
-      : share(client), advisory_locks(client.index_path()), handles(share, handles_from) {}
+  // `earlier` is the first user's, for a later user of a shared host.
+  explicit MountState(Client& client, MountState* earlier = nullptr, uint64_t handles_from = 0)
+      : first(earlier ? *earlier : *this),
+        share(client),
+        advisory_locks(client.index_path()),
+        handles(share, kernel_files, handles_from) {}
 
   // This user, and on a shared host all the others, who have the same names in the kernel.
   std::vector<MountState*> all_users();
+  bool is_revoked() const { return revocation && revocation->is_revoked(); }
 
+  // What describes the kernel's inodes, and so is the same for all users.
+  struct Common {
+    KernelFiles kernel_files;
+    PendingSizes pending_sizes;
+    Unlinks unlinks;
+  };
+
+  MountState& first;
+  const std::shared_ptr<Common> common = &first == this ? std::make_shared<Common>() : first.common;
+  KernelFiles& kernel_files = common->kernel_files;
   SyncBarriers sync_barriers;  // only the first user's are used
   Share share;
   SelfAccess self_access;
@@ -67,12 +83,9 @@ struct MountState {
   Walks walks{share, dentries, self_access};
   AdvisoryLocks advisory_locks;
   PageKeeper page_keeper{share.client(), advisory_locks, self_access, sync_barriers};
-  std::atomic<size_t> copied_page_bytes = 0;  // see UserPages
   Handles handles;
   Interrupts interrupts;
   NarrowNumbers narrow_numbers;
-  PendingSizes pending_sizes;
-  Unlinks unlinks{share};
   ReaderThrottle reader_throttle;
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
@@ -80,7 +93,8 @@ struct MountState {
   static inline std::atomic<bool> is_exported = false;           // see gateway/export.h
   std::optional<uid_t> only_user;  // where the kernel leaves it to us to refuse the others
   SharedHost* host = nullptr;
-  uint32_t number = 0;  // its place among the host's users
+  uid_t local_uid = 0;                        // on a shared host
+  const OwnRevocation* revocation = nullptr;  // likewise
   Echoes echoes{*this};
   Watchers watchers{*this};
 };
@@ -90,12 +104,13 @@ Result<MountState*> user_of(fuse_req_t request, uint64_t handle);
 
 class Request {
  public:
-  Request(fuse_req_t request, MountState& user, Interruptible interruptible);
+  Request(fuse_req_t request, MountState& served, Interruptible interruptible);
   Request(const Request&) = delete;
   ~Request();
 
   MountState& mount;
   const pid_t thread;
+  const uid_t user;  // on this machine
   const gid_t group;
   const mode_t umask;  // only in a request that makes something
   const Clock::time_point started = Clock::now();

@@ -15,7 +15,6 @@
 #include "base/durable.h"
 #include "base/log.h"
 #include "base/program.h"
-#include "client/fuse/system_call.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::client::mount {
@@ -91,14 +90,19 @@ Result<Ino> SelfAccess::look_up(const std::string& path) {
 }
 
 Result<uint64_t> SelfAccess::look_up(Ino file, std::string_view prefix) {
-  std::optional<KernelInode> found;
-  AHEAD_TRY(visit([&] { return (found = kernel_inode(path_of(file, prefix))).has_value(); }));
+  const Result<KernelInode> found = inode_of(file, prefix);
+  AHEAD_TRY(found);
   return found->size;
 }
 
-// The kernel makes look-ups of one name wait for each other. One of them may be waiting for a
-// user's page to be written, and that write for the drop of another user's pages. So each user of a
-// shared host, who has a SelfAccess of her own, has other names.
+Result<KernelInode> SelfAccess::inode_of(Ino file, std::string_view prefix) {
+  std::optional<KernelInode> found;
+  AHEAD_TRY(visit([&] { return (found = kernel_inode(path_of(file, prefix))).has_value(); }));
+  return *found;
+}
+
+// The kernel makes look-ups of one name wait for each other. One user of a shared host may be
+// cut off from the servers while others are not, so each has other names.
 std::string SelfAccess::path_of(Ino file, std::string_view prefix) const {
   return concat(mount_path_, "/", private_folder(), "/", prefix,
                 std::hash<const SelfAccess*>()(this), "-", uint64_t(file));

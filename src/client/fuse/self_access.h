@@ -19,6 +19,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "client/fuse/system_call.h"
 #include "fs/inode.h"
 
 namespace ahead::client::mount {
@@ -50,6 +51,8 @@ class SelfAccess {
   Result<Ino> look_up(const std::string& path);
   // Returns the size that the kernel then has.
   Result<uint64_t> look_up(Ino file, std::string_view prefix = {});
+  // The same, for all that it has.
+  Result<KernelInode> inode_of(Ino file, std::string_view prefix);
   // Mapped ones too.
   Status drop_pages(Ino file, std::string_view prefix = {});
   // From Linux 5.16 on. Before, a close takes the file's lock, which lseek holds during a GETATTR.

@@ -124,7 +124,8 @@ Time changed_at(const std::string& path) {
 
 Result<SharedHost::Started> SharedHost::start_client(ClientConfig config, Credentials host,
                                                      const LocalUser& caller,
-                                                     const std::string& folder) {
+                                                     const std::string& folder,
+                                                     std::weak_ptr<RevokedUsers> revoked_users) {
   const uid_t uid = caller.uid;
   const Result<Account> account = uid == 0 ? Account{} : look_up_account(uid);
   if (!account) AHEAD_TRY(take_place_without_account(uid));
@@ -146,6 +147,11 @@ Result<SharedHost::Started> SharedHost::start_client(ClientConfig config, Creden
   config.cache_bytes = config.user_cache_bytes;
   AHEAD_TRY(make_passable_folder(config.folder));
   Started started{*tls};
+  started.revocation = std::make_unique<OwnRevocation>((*tls)->context(),
+                                                       [revoked_users = std::move(revoked_users)] {
+                                                         if (const auto all = revoked_users.lock())
+                                                           all->wake();
+                                                       });
   AHEAD_TRY(assign(started.client, Client::start(config)));
   return started;
 }
@@ -168,7 +174,6 @@ void SharedHost::follow_renewal() {
     if (!proxy || !user.tls->replace_proxy(*proxy)) continue;
     log_warning("under the new credentials uid ", uid, " is ", acts_as,
                 " on the share, so its open files and jobs fail");
-    former_numbers_[uid] = user.mount ? user.mount->number : 0;  // root's first is apart
     replaced_.push_back(std::exchange(user, {}));
     replacements_[uid]++;
   }
@@ -196,8 +201,10 @@ Result<std::unique_ptr<SharedHost>> SharedHost::start(const ClientConfig& config
     const auto keep_running = asio::make_work_guard(io);
     io.run();
   });
-  auto roots = start_client(host->config_, credentials, {}, folder_of(config, 0));
+  auto roots =
+      start_client(host->config_, credentials, {}, folder_of(config, 0), host->revoked_users_);
   AHEAD_TRY(roots);
+  host->roots_revocation_ = std::move(roots->revocation);
   host->roots_client_ = std::move(roots->client);
   host->users_[0].tls = roots->tls;
   return host;
@@ -243,9 +250,12 @@ Status SharedHost::serve(MountState& own, const std::string& path) {
   const std::lock_guard lock(mutex_);
   mount_path_ = path;
   own.host = this;
+  own.revocation = roots_revocation_.get();
+  Walk::does_kernel_check = !MountState::is_exported;
   arrived_ = {&own};
   asio::post(io_, [this] { keep_following_renewals(); });
   if (MountState::is_exported) return {};  // a job could name any inode: see HostPolicy::is_gateway
+  revoked_users_->begin(own);
   AHEAD_TRY(listen_at(job_acceptor_, address_in(folder_, kSocketName), 0666));
   asio::post(io_, [this] { accept_jobs(); });
   return {};
@@ -307,13 +317,14 @@ Result<MountState*> SharedHost::try_to_start(User& user, const LocalUser& caller
     const std::string folder = earlier == 0
                                    ? folder_of(config_, uid)
                                    : concat(config_.folder, kReplacements, "/", uid, "-", earlier);
-    std::packaged_task<Result<Started>()> start(
-        [config = config_, credentials = credentials_, caller, folder, earlier] {
-          Result<Started> started = start_client(config, credentials, caller, folder);
-          if (started && earlier == 0)
-            started->replay = std::make_unique<SpoolReplay>(*started->client, folder);
-          return started;
-        });
+    std::packaged_task<Result<Started>()> start([config = config_, credentials = credentials_,
+                                                 caller, folder, earlier,
+                                                 revoked_users = std::weak_ptr(revoked_users_)] {
+      Result<Started> started = start_client(config, credentials, caller, folder, revoked_users);
+      if (started && earlier == 0)
+        started->replay = std::make_unique<SpoolReplay>(*started->client, folder);
+      return started;
+    });
     user.starting = start.get_future();
     std::thread(std::move(start)).detach();
   }
@@ -326,17 +337,16 @@ Result<MountState*> SharedHost::try_to_start(User& user, const LocalUser& caller
                Error{started.error().code == EACCES ? EACCES : EIO, started.error().message};
   }
   static_cast<Started&>(user) = std::move(*started);
-  user.mount = std::make_unique<MountState>(*user.client, arrived_.size() << kHandleUserShift);
+  user.mount = std::make_unique<MountState>(*user.client, arrived_.front(),
+                                            arrived_.size() << kHandleUserShift);
   user.mount->session = arrived_.front()->session;
   user.mount->host = this;
+  user.mount->local_uid = uid;
+  user.mount->revocation = user.revocation.get();
   user.mount->page_keeper.share_device_with(arrived_.front()->page_keeper);
   user.mount->handles.spool().begin(folder_of(config_, uid), user.client->user().uid);
-  user.mount->number = arrived_.size();
   user.mount->self_access.begin(mount_path_, arrived_.front()->self_access.device());
-  std::function<uint64_t(Ino)> former_node;
-  if (const auto former = former_numbers_.find(uid); former != former_numbers_.end())
-    former_node = [former](Ino file) { return number_of({.ino = file, .user = former->second}); };
-  user.client->held_locks().begin(user.mount->self_access.device(), former_node);
+  user.client->held_locks().begin(user.mount->self_access.device(), replacements_.contains(uid));
   return arrived_.emplace_back(user.mount.get());
 }
 
@@ -369,43 +379,6 @@ void SharedHost::place_job(const std::shared_ptr<Fd>& socket, const LocalUser& p
   } else {
     after(io_.get_executor(), kPause, [this, socket, peer, pid] { place_job(socket, peer, pid); });
   }
-}
-
-bool save_other_users_stores(MountState& mount, Ino file) {
-  if (!mount.host) return false;
-  bool may_have_saved = false;
-  for (MountState* other : mount.host->users()) {
-    if (other == &mount || !other->handles.may_have_stores(file)) continue;
-    // If they cannot be saved, it is that user who must hear of it.
-    std::ignore = other->self_access.drop_pages(file);
-    may_have_saved = true;
-  }
-  return may_have_saved;
-}
-
-Version newest_of_other_users(MountState& mount, Ino file) {
-  Version newest = 0;
-  for (MountState* other : mount.all_users()) {
-    if (Inode known; other != &mount && other->share.cache().find_inode(file, known))
-      newest = std::max(newest, known.content_version);
-  }
-  return newest;
-}
-
-Status catch_up_with_other_users(MountState& mount, Ino file) {
-  if (!mount.host) return {};
-  Version shown = 0;
-  for (MountState* other : mount.host->users()) {
-    if (other == &mount) continue;
-    other->handles.drain(file);
-    shown = std::max(shown, other->handles.newest_shown(file));
-  }
-  if (Inode own;
-      shown == 0 || (mount.share.cache().find_inode(file, own) && own.content_version >= shown)) {
-    return {};
-  }
-  AHEAD_TRY(mount.share.inode(file, true));
-  return {};
 }
 
 }  // namespace ahead::client::mount

@@ -5,9 +5,9 @@
 // the servers judge every user as they would on a workstation, and nothing here decides who may
 // read what. The clients share content through an office cache that lives in the daemon.
 //
-// What they cannot help sharing is the kernel's one dentry for each name. The kernel is therefore
-// told to remember no name and no attribute, so that every path is looked up as its caller, and
-// user_nodes.h says where it then leads.
+// They have one inode in the kernel for each file, as on a local disk: see other_users.h. The
+// kernel is told to remember no name and no attribute, so that every path is looked up as its
+// caller, and it checks modes too: see kernel_checks.h.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -15,9 +15,8 @@
 #include <future>
 #include <shared_mutex>
 
-#include "client/fuse/covered_files.h"
+#include "client/fuse/revoked_users.h"
 #include "client/fuse/spool_replay.h"
-#include "client/fuse/user_nodes.h"
 #include "client/office/office_cache.h"
 #include "wire/trust/credentials.h"
 
@@ -43,12 +42,12 @@ class SharedHost {
   Result<MountState*> try_find(const LocalUser& caller);
   // All who have come so far. They stay for as long as the daemon.
   std::vector<MountState*> users() const;
-  Programs& programs() { return programs_; }
-  CoveredFiles& covered_files() { return covered_files_; }
+  RevokedUsers& revoked_users() { return *revoked_users_; }
 
  private:
   struct Started {
     std::shared_ptr<Tls> tls;
+    std::unique_ptr<OwnRevocation> revocation;
     std::unique_ptr<Client> client;
     std::unique_ptr<SpoolReplay> replay;
   };
@@ -63,7 +62,8 @@ class SharedHost {
   SharedHost(const ClientConfig& config, const Credentials& credentials);
 
   static Result<Started> start_client(ClientConfig config, Credentials host,
-                                      const LocalUser& caller, const std::string& folder);
+                                      const LocalUser& caller, const std::string& folder,
+                                      std::weak_ptr<RevokedUsers> revoked_users);
   // A client is one uid on the share all its life. If renewed credentials make its user somebody
   // else there, this ends it, and their next call starts another.
   void follow_renewal();
@@ -86,28 +86,16 @@ class SharedHost {
   std::map<uid_t, size_t> waiting_jobs_;  // for their client, or to read that they are refused
   std::thread thread_;
 
+  const std::shared_ptr<RevokedUsers> revoked_users_ = std::make_shared<RevokedUsers>();
+  std::unique_ptr<OwnRevocation> roots_revocation_;
   std::unique_ptr<Client> roots_client_;
-  Programs programs_;
-  CoveredFiles covered_files_;
   mutable std::shared_mutex mutex_;
   bool is_stopped_ = false;
   std::atomic<Time> credentials_changed_ = 0;
   std::vector<User> replaced_;
   std::map<uid_t, size_t> replacements_;
-  std::map<uid_t, uint32_t> former_numbers_;  // of the latest replaced client
   std::map<uid_t, User> users_;       // root's first client is apart, and has only its `tls` here
   std::vector<MountState*> arrived_;  // a handle's high bits are its user's place in this
 };
-
-// Before the kernel is given a file's bytes or attributes on a shared host. If another user has
-// shown it a later version, or has written to it, this brings the caller's cache as far.
-Status catch_up_with_other_users(MountState& mount, Ino file);
-
-// Saves what the host's other users have stored in their mappings of the file. False if none can
-// have any.
-bool save_other_users_stores(MountState& mount, Ino file);
-
-// The latest version of the file's content that another user's client has heard of, or 0.
-Version newest_of_other_users(MountState& mount, Ino file);
 
 }  // namespace ahead::client::mount

@@ -20,9 +20,13 @@
 #include <string>
 #include <vector>
 
-#include "client/fuse/user_pages.h"
+#include "fs/blocks.h"
 
 namespace ahead::client::mount {
+
+struct ByteRange {
+  uint64_t from = 0, to = 0;
+};
 
 // For one file, and any thread.
 class StalePages {

@@ -138,8 +138,18 @@ int access_of_open(uint64_t flags) {
 void note_unasked_uses(long number, const Arguments& a, uint64_t open_flags, SystemCall& call) {
   call.runs = number == SYS_execve || number == SYS_execveat;
   call.watches = number == SYS_inotify_add_watch || number == SYS_fanotify_mark;
-  call.connects = number == SYS_connect || number == SYS_sendto || number == SYS_sendmsg ||
-                  number == SYS_sendmmsg;
+  const auto is_one_of = [number](std::initializer_list<long> calls) {
+    return std::ranges::count(calls, number) > 0;
+  };
+  if (is_one_of({SYS_access, SYS_faccessat, SYS_faccessat2}))
+    call.tests_for = int(a[number == SYS_access ? 1 : 2] & (R_OK | W_OK | X_OK));
+  if (is_one_of({SYS_chdir, SYS_fchdir})) call.tests_for = X_OK;
+  if (is_one_of({SYS_connect, SYS_sendto, SYS_sendmsg, SYS_sendmmsg})) call.tests_for = W_OK;
+  if (call.watches) call.tests_for = R_OK;
+  // A call that is not known here, such as an ioctl or a mount of an overlay, may use them too.
+  call.shows_attributes = is_one_of({SYS_stat, SYS_lstat, SYS_newfstatat, SYS_statx}) ||
+                          (call.paths.empty() && call.tests_for == 0);
+  call.shows_xattrs = is_one_of({SYS_getxattr, SYS_lgetxattr}) || call.paths.empty();
   if (number == SYS_open || number == SYS_openat) call.opens_for = access_of_open(open_flags);
   call.keeps_nothing = !call.paths.empty() && !call.watches && !(open_flags & O_PATH) &&
                        number != SYS_openat2 &&
@@ -320,11 +330,6 @@ std::optional<SystemCall> Caller::system_call() {
                                                 : 0;
   call.opens_folder = (flags & (O_TMPFILE | O_PATH)) == O_DIRECTORY;
   note_unasked_uses(number, arguments, flags, call);
-  constexpr long kMoveMount = 429;
-  if (number == SYS_mount || number == kMoveMount) {
-    call.mount_source = read_string(arguments[number == SYS_mount ? 0 : 1]).value_or("");
-    call.mount_target = read_string(arguments[number == SYS_mount ? 1 : 3]).value_or("");
-  }
   call.changes_folder = number == SYS_chdir;
   const int command = number == SYS_fcntl ? static_cast<int>(arguments[1]) : 0;
   call.locks_for_open_file =

@@ -49,11 +49,12 @@ struct SystemCall {
   bool changes_folder = false;       // chdir
   bool locks_for_open_file = false;  // F_OFD_SETLK and its like
   // What the kernel does with the last name, and does not ask the mount about.
-  bool runs = false;      // execve
-  bool watches = false;   // inotify and fanotify
-  bool connects = false;  // to a socket, or sends to it
-  int opens_for = 0;      // R_OK and W_OK
-  std::string mount_source, mount_target;
+  bool runs = false;     // execve
+  bool watches = false;  // inotify and fanotify
+  int opens_for = 0;     // R_OK and W_OK
+  int tests_for = 0;     // the rights that it needs, if it is access, chdir, connect or a watch
+  bool shows_attributes = false;  // stat and its like
+  bool shows_xattrs = false;      // getxattr and its like
   // It is known to leave its caller no watch, mount or descriptor that the mount has not allowed.
   bool keeps_nothing = false;
 

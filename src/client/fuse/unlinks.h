@@ -14,13 +14,11 @@ namespace ahead::client::mount {
 
 class Unlinks {
  public:
-  explicit Unlinks(Share& share) : share_(share) {}
-
   // The thread is about to remove that name. Its caller keeps the result until it has answered.
   // Null if the file has no other name.
-  std::shared_ptr<void> begin(pid_t thread, Ino folder, std::string_view name);
+  std::shared_ptr<void> begin(Share& share, pid_t thread, Ino folder, std::string_view name);
   // Before the kernel is given these attributes, on behalf of that thread.
-  void await_counting(const Inode& shown, pid_t thread);
+  void await_counting(Share& share, const Inode& shown, pid_t thread);
 
  private:
   struct Unlink {
@@ -29,7 +27,6 @@ class Unlinks {
     pid_t thread;
   };
 
-  Share& share_;
   std::mutex mutex_;
   std::condition_variable counted_;
   std::list<Unlink> uncounted_;

@@ -43,6 +43,48 @@ void Walk::resume() {
   found_ = {};
   found_before_ = listed_ = {};
   answer_ = Answer::none;
+  is_at_start_ = true;
+}
+
+bool Walk::is_last_name(std::string_view name) const {
+  return std::ranges::any_of(paths_, [&](const CallPath& path) {
+    return path.goal != Goal::pass_through && last_name_of(path.text) == name;
+  });
+}
+
+Walk::Stage Walk::stage_at(Ino ino) {
+  if (!call_ || paths_.empty())
+    return call_ && call_->tests_for == X_OK ? Stage::arrived : Stage::unknown;
+  const std::string_view text = paths_[0].text, last = last_name_of(text);
+  const bool is_top = text.starts_with(mount_path_) &&
+                      text.find_first_not_of('/', mount_path_.size()) == std::string_view::npos;
+  if (paths_.size() == 1 && (call_->on_descriptor || is_top || stays_in_place(text)))
+    return Stage::arrived;
+  const bool ends_in_name = !last.empty() && last != "." && last != ".." && !is_top;
+  if (is_at_start_) return ends_in_name && knows_every_name() ? Stage::searching : Stage::unknown;
+  if (!by_number_ && found_.is_folder() && passes_through() && !is_last_name(name_))
+    return Stage::searching;
+  if (found_.ino != ino || paths_.size() != call_->paths.size() || paths_.size() > 1)
+    return Stage::unknown;
+  if (!by_number_ && (name_ != last || !names_after(paths_, name_).empty())) return Stage::unknown;
+  if (by_number_ && last != std::to_string(uint64_t(ino))) return Stage::unknown;
+  // The thread's next call may be just like this one, and cannot then be told from it.
+  is_at_start_ = !call_->runs;
+  return Stage::arrived;
+}
+
+bool Walk::may_kernel_refuse(const Inode& folder, std::string_view name, const Inode& found) const {
+  if (!does_kernel_check || found.ino == Ino::none || found.uid == share_.user().uid ||
+      !is_last_name(name))
+    return false;
+  return (folder.mode & S_ISVTX) || paths_[0].goal == Goal::set_attributes ||
+         paths_[0].goal == Goal::link_source;
+}
+
+Error Walk::give_up_doomed() {
+  doomed_ = false;
+  open_guesses_ = {};  // from here, the kernel does begin the whole call again
+  return start_again();
 }
 
 bool Walk::is_move() const {
@@ -81,6 +123,8 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   found_ = found ? *found : Inode{};
   some_confirmed_ |= answer_ != Answer::guessed;
   if (!found) answer_ = Answer::none;
+  // An absent name ends a call that changes nothing.
+  is_at_start_ = found_.ino == Ino::none && paths_.size() == 1 && paths_[0].goal == Goal::none;
   met_last_victim_ = careful_ && found_.is_folder() && found_.size == 0 && may_be_victim();
   return found;
 }
@@ -119,6 +163,7 @@ Result<Inode> Walk::notice_move(const Place& before, const Inode& found) {
 
 Result<Inode> Walk::look_up(Ino ino) {
   by_number_ = true;
+  is_at_start_ = false;
   has_moved_ = met_last_victim_ = false;
   last_found_ = {};
   answer_ = Answer::none;
@@ -142,6 +187,7 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   const bool waits_early = is_move() && share_.client().is_cut_off();
   const bool defers = !careful_ && !waits_early && goes_on(ino, name, *found) &&
                       may_leave_guesses_open(paths_, some_confirmed_) && knows_every_name() &&
+                      !may_kernel_refuse(folder, name, *found) &&
                       (has_deferred || !may_meet_read_only_mount()) &&
                       !may_be_mount_point(name, has_deferred);
   std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
@@ -346,11 +392,9 @@ bool Walk::renews(const Verdict& verdict) {
 
 Status Walk::change(std::vector<Mutation> mutations, const DeliverChange& deliver) {
   AHEAD_TRY(guess_dot_dots());
-  if (std::exchange(doomed_, false) || open_guesses_.is_unwalked() ||
-      open_guesses_.is_suspect(mutations[0].ino)) {
-    open_guesses_ = {};  // from here, the kernel does begin the whole call again
-    return start_again();
-  }
+  is_at_start_ = true;
+  if (doomed_ || open_guesses_.is_unwalked() || open_guesses_.is_suspect(mutations[0].ino))
+    return give_up_doomed();
   std::vector<Guess> guesses = open_guesses_.take();
   const std::optional<Guess> victim = guess_about_victim(mutations[0]);
   if (victim) guesses.push_back(*victim);

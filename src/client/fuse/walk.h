@@ -18,6 +18,8 @@ namespace ahead::client::mount {
 
 class Walk {
  public:
+  static inline std::atomic<bool> does_kernel_check = false;  // see kernel_checks.h
+
   Walk(Share& share, DentryTracker& dentries, const SelfAccess& self_access, pid_t thread)
       : share_(share),
         dentries_(dentries),
@@ -62,6 +64,18 @@ class Walk {
   // The kernel is about to walk the target of the symlink that was looked up last.
   void follow(std::string target);
 
+  // How far the call has got, at a GETATTR of this inode. It is asked once for each.
+  enum class Stage : uint8_t {
+    searching,  // it is a folder on the way, and another name is sure to be looked up
+    arrived,    // it is what the call's path leads to
+    unknown,
+  };
+  Stage stage_at(Ino ino);
+  // The latest name was said to be absent only so that change() could send the kernel round again.
+  bool is_doomed() const { return doomed_; }
+  // Does that now.
+  Error give_up_doomed();
+
   // With that aspect as the server had it at some moment of this call.
   Result<Inode> confirmed(Ino ino, Aspect aspect = Aspect::attributes);
   // As confirmed(), or else its mode and owner are among the open guesses.
@@ -89,6 +103,10 @@ class Walk {
  private:
   std::optional<Inode> cached_name(const Inode& folder, std::string_view name) const;
   bool goes_on(Ino folder, std::string_view name, const Inode& found) const;
+  bool is_last_name(std::string_view name) const;  // of any of the paths
+  // A shared host's kernel compares owners before a chmod, a link, or a removal from a sticky
+  // folder, and its refusal comes with no request that could check the guesses.
+  bool may_kernel_refuse(const Inode& folder, std::string_view name, const Inode& found) const;
   // False if the kernel may walk a symlink outside the mount, whose target we never hear of. Its
   // names could then pass for others in the call's paths that are spelt the same.
   bool knows_every_name() const;
@@ -138,6 +156,7 @@ class Walk {
   Ino listed_{};
   bool some_confirmed_ = false;
   bool careful_ = false;         // this is the walk after an ESTALE
+  bool is_at_start_ = false;     // no name has been looked up in this call
   bool may_have_ended_ = false;  // with the latest look-up
 
   // The latest look-up.

@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "wire/net/address.h"
+#include "wire/net/own_revocation.h"
 
 namespace ahead::inline wire {
 namespace {
@@ -106,6 +107,8 @@ Result<size_t> TlsSession::read(std::span<char> bytes) {
   ERR_clear_error();
   size_t got = 0;
   if (!SSL_read_ex(ssl_.get(), bytes.data(), bytes.size(), &got)) AHEAD_TRY(diagnose(0));
+  if (got > 0 && !SSL_is_server(ssl_.get()))
+    OwnRevocation::note_accepted(SSL_get_SSL_CTX(ssl_.get()));
   return got;
 }
 
@@ -141,6 +144,9 @@ Status TlsSession::diagnose(int outcome) {
   if (SSL_get_error(ssl_.get(), outcome) == SSL_ERROR_WANT_READ) return {};
   if (socket_error_) return *socket_error_;
   if (const char* why = refusal(ERR_peek_error())) {
+    if (!SSL_is_server(ssl_.get()) &&
+        ERR_GET_REASON(ERR_peek_error()) == SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED)
+      OwnRevocation::note_revoked(SSL_get_SSL_CTX(ssl_.get()));
     return Error{EACCES, concat("our credentials ", why)};
   }
   if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {

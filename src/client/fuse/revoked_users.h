@@ -1,0 +1,48 @@
+// Keeps a revoked user of a shared host from the pages that others there go on using.
+//
+// A load or a store sends no request, and the kernel cannot take a page from one user alone. Nor
+// does mmap send one, so a descriptor is as good as a mapping. So where a revoked user and another
+// have one file open, the first one's processes that hold it are killed.
+//
+// `ahead user revoke` does not wait for hosts, which hear of it at their next connection. So before
+// such a file's pages get new bytes or are saved, the servers are asked about its other users.
+#pragma once
+
+#include <condition_variable>
+#include <set>
+#include <thread>
+
+#include "client/fuse/request.h"
+
+namespace ahead::client::mount {
+
+// For any thread.
+class RevokedUsers {
+ public:
+  // `first` is any user's state.
+  void begin(MountState& first);
+  void end();
+  // Somebody has been revoked. It does not wait.
+  void wake();
+
+  // Before an open makes its handle.
+  void admit_opener(MountState& mount, Ino file);
+  // After bytes have been read for the file's pages, and before the kernel is given them.
+  Status admit_fill(MountState& mount, OpenInode& file);
+  // For pages that the kernel has sent. EIO if a user may have stored to them after being revoked.
+  Status admit_pages(MountState& mount, Ino file);
+
+ private:
+  // Kills them. The file's pages are then refused until drop_stores(), if that user could store.
+  void end_holders(MountState& user, Ino file);
+  void drop_stores(MountState& first, Ino file);
+  void sweep(MountState& first);
+
+  std::mutex dropping_, mutex_;
+  std::condition_variable_any woken_;
+  bool is_due_ = false;
+  std::multiset<Ino> tainted_;
+  std::jthread sweeper_;
+};
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,81 @@
+"""P92 on a shared host, whose users have a file's pages in common."""
+import signal
+
+import pytest
+from harness import ahead, eventually
+from host_rig import ALICE, BOB, EVE, Login, session
+from own_disks import needs_root
+
+pytestmark = needs_root
+MAP = "(view := mmap.mmap(file := os.open('notes', os.O_RDWR), 0))[:]"
+HOLDS = {"mapping": "(file := os.open('notes', 0)), (view := libc.mmap(0, 6, 1, 1, file, 0)), os.close(file)",
+         "descriptor": "os.open('notes', 0)", "stores": MAP}
+
+
+@pytest.fixture
+def centre(lab):
+    centre = lab.client("centre", user="0:0")
+    centre.plain("umask 0; chmod 777 .; printf public >notes; printf other >other")
+    return centre
+
+
+@pytest.fixture
+def host(lab, centre):
+    return lab.shared_host("farm")
+
+
+def revoke_eve(lab):
+    ahead(f"user revoke {lab.folder} uid:{EVE}")
+
+
+def is_killed(user):
+    return user.program.process.poll() == -signal.SIGKILL
+
+
+@pytest.mark.parametrize("hold", HOLDS)
+def test_only_the_revoked_users_processes_that_share_pages_with_another_user_are_killed(lab, centre, host, hold):
+    alice, eve = session(host, ALICE), session(host, EVE)
+    spared = {session(host, EVE): use for use in ["os.getcwd()", "os.open('other', 0)", "os.open('notes', os.O_WRONLY)"]}
+    for user, use in {alice: MAP, eve: HOLDS[hold], **spared}.items():
+        user(use)
+    revoke_eve(lab)
+    eventually(lambda: is_killed(eve))
+    assert Login(host, BOB).plain("cat notes").output == "public"
+    assert alice("view.write(b'secret'), view.flush()") == "(6, None)"
+    assert centre.plain("cat notes").output == "secret"
+    assert [user("1 + 1") for user in spared] == ["2"] * 3
+
+
+def test_a_revoked_users_mapping_goes_before_another_user_opens_the_file(lab, centre, host):
+    eve = session(host, EVE)
+    eve(MAP)
+    revoke_eve(lab)
+    assert "Input/output error" in Login(host, EVE).plain("cat other", status=None).errors
+    assert eve("view.write(b'forged')") == "6"
+    assert session(host, ALICE)(f"{MAP}, view.write(b'P'), view.flush()") == "(b'public', 1, None)"
+    eventually(lambda: is_killed(eve))
+    assert centre.plain("cat notes").output == "Public"
+
+
+def test_a_store_from_before_the_host_has_heard_is_not_saved_in_another_users_name(lab, centre, host):
+    alice, eve = session(host, ALICE), session(host, EVE)
+    eve(MAP), alice(MAP)
+    host.link("--cut")
+    revoke_eve(lab)
+    assert eve("view.write(b'forged')") == "6"
+    alice.program.tell("view.flush()\n")
+    host.link("--heal")
+    assert alice.program.read_line() == "EIO\n"
+    eventually(lambda: is_killed(eve))
+    assert Login(host, BOB).plain("cat notes").output == centre.plain("cat notes").output == "public"
+    assert alice("view[:]") == "b'public'"
+
+
+def test_bytes_from_after_the_revocation_never_reach_the_old_mapping(lab, centre, host):
+    host.link("--rtt=200ms")  # so the host hears of it only after two more round trips
+    alice, eve = session(host, ALICE), session(host, EVE)
+    alice("(file := os.open('notes', 0)), (writer := os.open('notes', os.O_WRONLY))"), eve(MAP)
+    eve.program.tell("next(seen for seen in iter(lambda: view[:], None) if seen == b'secret')\n")
+    revoke_eve(lab)
+    assert alice("os.write(writer, b'secret'), os.read(file, 6)") == "(6, b'secret')"
+    assert "secret" not in eve.program.finish(None).output
