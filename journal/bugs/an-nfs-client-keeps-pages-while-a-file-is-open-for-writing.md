@@ -1,6 +1,6 @@
 # An NFS machine keeps old bytes while it has the file open for writing
 
-Bug: gateway7. **Not fixed.**
+Bug: gateway7. **[Cannot be fixed](../cannot-fix/gateway7.md).**
 Found by: a tester of the NFS gateway
 
 **How it showed.** While any program there had a file open for writing, everybody's later opens gave the bytes from before a colleague's save.

@@ -1,6 +1,6 @@
 # `syncfs` does not wait for the stores to a mapping, nor `sync` for anything
 
-Bug: mount3. **Not fixed.**
+Bug: mount3. **[Cannot be fixed](../cannot-fix/mount3.md).**
 Found by: the author of the fix for m16
 
 **How it showed.** With the link cut, `syncfs` returned 0 although a shared mapping had stores that `msync` had not saved.
