@@ -250,7 +250,11 @@ void for_each_wrong_guess(const Batch& batch, const Verdict& verdict,
                           const std::function<void(const Guess&)>& visit) {
   if (verdict.conflicts.empty() || verdict.conflicts.front().is_about_date()) return;
   std::vector<uint32_t> wrong;
-  for (const Conflict& conflict : verdict.conflicts) wrong.push_back(conflict.step);
+  // An error about the whole batch, such as that it has expired, names its first step. That is
+  // often a guess about the share's root, which only the first group could give us again.
+  for (const Conflict& conflict : verdict.conflicts) {
+    if (conflict.error == 0) wrong.push_back(conflict.step);
+  }
   std::ranges::sort(wrong);
   StepReader reader(batch.steps);
   for (uint32_t number = 0; const auto step = reader.next(); number++) {

@@ -180,6 +180,13 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   Inode folder;
   if (!share_.cache().find_inode(ino, folder)) return fetch(ino, name);
   std::optional<Inode> found = cached_name(folder, name);
+  // A volume confirms the way to its own root. So the volume above, which may be down, is not asked
+  // when only that root's inode is missing or out of date.
+  const Ino named = found ? Ino::none : share_.cache().find_name(ino, name).value_or(Ino::none);
+  if (is_volume_root(named) && !may_sketch(ino, name)) {
+    if (const auto root = share_.inode(named); !root && root.error().code == EIO) return root;
+    found = cached_name(folder, name);
+  }
   if (!found) return fetch(ino, name);
   const bool is_sketch = is_volume_root(found->ino) && may_sketch(ino, name);
 
@@ -210,7 +217,11 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   listed_ = lists && *held == guesses.size() ? found->ino : Ino::none;
   // The verdict has brought the true attributes, but the sequencer does not count that as a read,
   // and might backdate a job's change past it. A listing is asked for again anyway.
-  if (*held < guesses.size() - (lists ? 1 : 0)) return fetch(ino, name);
+  if (*held < guesses.size() - (lists ? 1 : 0)) {
+    if (*held < 2 || !is_volume_root(found->ino)) return fetch(ino, name);
+    const Result<Inode> root = share_.inode(found->ino, true);
+    return root || root.error().code == EIO ? root : fetch(ino, name);
+  }
   if (is_sketch) answer_ = Answer::none;
   const bool only_looks = paths_.size() == 1 && paths_[0].goal == Goal::none;
   may_have_ended_ = only_looks && !found->is_folder() && !found->is_symlink();
