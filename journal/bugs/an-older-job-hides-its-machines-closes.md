@@ -1,4 +1,4 @@
-# A job of 0.3.0 hides its machine's closes (open)
+# A job of 0.3.0 hides its machine's closes
 
 Bug: roll3
 Found by: a tester of upgrades
@@ -7,6 +7,6 @@ Found by: a tester of upgrades
 
 **Cause.** From reading: its `OpenFiles` has no marks, so `ClosedFiles::note_survey` keeps it as a writer of all that it has written.
 
-**Fix.** None yet. The daemon could take each survey of such a job as marked, and as saved up to the one before.
+**Fix.** A daemon takes back no job from before version 12, so such a job ends at the upgrade. To take each of its surveys as marked would have been a guess.
 
-**Test.** `test_a_job_from_before_the_upgrade_hides_no_close_on_its_machine`, an expected failure. It needs `AHEAD_RELEASED_BIN`.
+**Test.** `test_jobs_of_earlier_releases.py`, which speaks to the daemon as such a job would.

@@ -12,4 +12,4 @@ the job ended with 125 and "it is for the mount to do", in 14 tries of 16. Under
 
 **Wrong guesses.** We expected stores to be lost silently, or SQLite to lose commits. Neither was seen.
 
-**Test.** `test_a_job_from_before_the_upgrade_shares_a_file_that_it_maps_afterwards`. It needs `AHEAD_RELEASED_BIN`.
+**Test.** None any more: a daemon now [takes no such job back](an-older-job-hides-its-machines-closes.md).

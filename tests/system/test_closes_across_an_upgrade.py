@@ -1,12 +1,11 @@
 """Watchers during and after an upgrade from 0.3.0. AHEAD_RELEASED_BIN names a folder with that release's programs."""
 import contextlib
 import os
-import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, Lab, ahead, eventually
+from harness import Lab, ahead, eventually
 from test_mixed_releases import release
 
 RELEASED = Path(os.environ.get("AHEAD_RELEASED_BIN", "missing"))
@@ -21,7 +20,6 @@ def start_watcher(client):
     return watcher
 
 
-@pytest.mark.known_bug("roll2", controls=("control",))
 @pytest.mark.parametrize("is_early", [pytest.param(True, id="client first"), pytest.param(False, id="control")])
 def test_a_client_that_was_upgraded_before_the_last_server_tells_of_closes(is_early):
     with contextlib.ExitStack() as stack:
@@ -37,22 +35,8 @@ def test_a_client_that_was_upgraded_before_the_last_server_tells_of_closes(is_ea
         upgrade(1), upgrade(2)
         lab.server(3, "stop"), lab.leader()
         branch = lab.client("branch") if is_early else None
-        lab.server(3, "start"), await_status("The cluster is at version 12")
+        lab.server(3, "start"), await_status("The cluster is at version 13")
         branch = branch or lab.client("branch")
         watcher = start_watcher(lab.client("office"))
         branch.plain("echo one >file")
         assert watcher.read_line() == "file\n"
-
-
-@pytest.mark.known_bug("roll3", controls=("control",))
-@pytest.mark.parametrize("first", [pytest.param(RELEASED, id="job of 0.3.0"), pytest.param(BIN, id="control")])
-def test_a_job_from_before_the_upgrade_hides_no_close_on_its_machine(lab, first):
-    with release(first):
-        branch = lab.client("branch")
-        shell = branch.start("echo; read; echo one >file; echo; read", stdin=subprocess.PIPE)
-    shell.read_line()
-    branch.daemon("stop"), branch.daemon("start")
-    shell.tell(), shell.read_line(), time.sleep(3)
-    watcher = start_watcher(lab.client("office"))
-    branch.plain("echo two >file")
-    assert watcher.read_line() == "file\n"

@@ -209,8 +209,10 @@ void JobServer::share_undo() {
 }
 
 void JobServer::handle(const JobPtr& job, JobHello hello) {
+  // An older job never says what it has closed, so watchers would hear no close of its files.
+  const bool rejoins = hello.former_stream && hello.version >= 101 * kClosesVersion;
   const bool is_served =
-      hello.former_stream ? has_our_layout(hello.version) : hello.version == kLocalProtocolVersion;
+      rejoins ? has_our_layout(hello.version) : hello.version == kLocalProtocolVersion;
   if (!is_served || std::exchange(job->greeted, true)) {
     return send(*job, JobRefused{"the client is of another version: restart it"});
   }
