@@ -1,17 +1,13 @@
 """A client runs on while the machines in its list are replaced."""
 import pytest
 from cluster_rig import ahead, await_spare, server, spare_host, state
-from controls import trigger
 from harness import eventually
 
 
-@pytest.mark.known_bug("rescue7", controls=("control",), race=True)
 @pytest.mark.lab(servers=3, seconds=115)
-@trigger("list_from_before")
-def test_a_client_outlasts_one_failure_after_two_machines_have_been_replaced(lab, case):
-    """P16: one failed server in three is no reason to fail."""
+def test_a_client_outlasts_one_failure_after_two_machines_have_been_replaced(lab):
+    """P16: one failed server in three is no reason to fail. Nor is it for a daemon that starts then, with its first list."""
     addresses = [lab.server_config(number)["listen"] for number in (1, 2, 3)]
-    addresses += [f"{spare_host(lab, number)}:7440" for number in (4, 5) if case == "control"]
     ann = lab.client("ann", settings=[f"servers = {addresses}", "discover_servers = true", "patience = '10s'"])
     for number in 4, 5:
         ahead("cluster", "add", lab.folder, spare_host(lab, number))
@@ -21,6 +17,10 @@ def test_a_client_outlasts_one_failure_after_two_machines_have_been_replaced(lab
             ahead("cluster", "remove", lab.folder, number)
             await_spare(lab.folder, 1)
         ann.plain("echo a >a")
+        saved = ann.folder / "state/members"
+        eventually(lambda: saved.exists() and all(spare_host(lab, number).encode() in saved.read_bytes() for number in (4, 5)))
         lab.server(3, "kill")
         eventually(lambda: "sequencer" in (state(lab.folder, 4), state(lab.folder, 5)))
         ann.plain("echo b >b")
+        ann.daemon("stop"), ann.daemon("start")
+        assert ann.plain("cat a b").output == "a\nb\n"

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "client/daemon/saved_members.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
@@ -68,7 +69,11 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                    .on_fullness = [this](VolumeId volume,
                                          bool is_full) { rooms_.note_fullness(volume, is_full); },
                    .discover_servers = config.discover_servers,
-
+                   .members = load_members(config),
+                   .on_members =
+                       [config](VolumeId volume, const std::vector<std::string>& members) {
+                         if (volume == VolumeId::root) save_members(config, members);
+                       },
                    .handles_for = std::bind_front(&Engine::handles_for, this),
                    .doubts_about = std::bind_front(&GroupHistory::doubts_about, &groups_),
                    .deadlines_in = std::bind_front(&Engine::deadlines_in, this),

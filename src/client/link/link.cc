@@ -306,7 +306,23 @@ void Link::on_pong(Line& line, const Pong& pong) {
                        .share_clock_ahead =
                            options_.share_timing ? options_.share_timing->ahead_of(timing_) : 0})));
   }
-  if (&line == current_ && !session_.waiting()) last_contact_ = Clock::now();
+  if (&line != current_) return;
+  note_cluster(pong);
+  if (!session_.waiting()) last_contact_ = Clock::now();
+}
+
+// Both change under a connection that lasts: by the upgrade of a follower, or its replacement.
+void Link::note_cluster(const Pong& pong) {
+  if (pong.version > version_) session_.raise_version(version_ = pong.version);
+  // The sequencer leaves out a server that is silent just now, so only a new one is news.
+  const auto is_known = [this](const std::string& member) {
+    return std::ranges::count(options_.members, member) > 0;
+  };
+  if (!options_.discover_servers || pong.members.size() > kMaxKnownServers ||
+      std::ranges::all_of(pong.members, is_known))
+    return;
+  options_.members = pong.members;
+  if (options_.on_members) options_.on_members(options_.volume, options_.members);
 }
 
 void Link::on_welcome(Line& line, const Welcome& welcome) {

@@ -40,6 +40,10 @@ class Link {
     std::function<void()> on_timing;   // timing() has taken a sample
     std::function<void(VolumeId, bool is_full)> on_fullness = [](VolumeId, bool) {};
     bool discover_servers = true;  // go to a sequencer that is not among `servers`
+    // The group's servers, as a sequencer last named them. They are dialled only when no sequencer
+    // is to be had, since `servers` may have the same machines under other names.
+    std::vector<std::string> members;
+    std::function<void(VolumeId, const std::vector<std::string>&)> on_members;  // have changed
     HandlesFor handles_for;
     Session::DoubtsAbout doubts_about;
     std::function<Session::Deadlines(VolumeId)> deadlines_in;
@@ -95,11 +99,12 @@ class Link {
   std::string sequencer() const;
   // Those that it was given, and those that it has been sent on to.
   const std::vector<std::string>& servers() const { return options_.servers; }
+  const std::vector<std::string>& members() const { return options_.members; }
   uint64_t bytes_sent() const;
   uint64_t bytes_received() const;
   const LogPoints& seen() const { return seen_; }
   void note_seen(LogPoint point) { note_point(seen_, point); }  // by way of another volume
-  FormatVersion version() const { return version_; }            // as of the last Welcome
+  FormatVersion version() const { return version_; }            // as of the last Welcome or Pong
 
  private:
   struct Server {
@@ -154,6 +159,7 @@ class Link {
   bool is_shut_out() const;
   void turn_away(std::string why);
   void knock_again();
+  void note_cluster(const Pong& pong);
   void note_hint(const std::string& address);
   void note_elsewhere(Line& line, const Pong& pong, bool is_news);
   std::vector<std::string> addresses_for_reading() const;
@@ -163,6 +169,7 @@ class Link {
   void tick_in(Clock::duration delay);
   void tick();
   void search(Clock::time_point now, Clock::duration lost_for);
+  void add_members();
   bool is_time_to_ask_everybody(Clock::time_point now, Clock::duration lost_for) const;
   bool is_worth_waiting_for(const Line& line, Clock::time_point now) const;
   void report(Clock::time_point now);

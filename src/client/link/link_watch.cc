@@ -96,6 +96,7 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
   // and a firm's clients who all searched would keep every server busy for good.
   const bool busy =
       current_ && now - current_->silent_since.value_or(now) < round_trip() + kLateAfter;
+  if (!busy && lost_for > 3 * round_trip() + kAskEverybodyAfter) add_members();
   may_have_moved_ |= !busy && is_time_to_ask_everybody(now, lost_for);
   const auto is_elsewhere = [](const Server& server) { return server.holds_volume == false; };
   const size_t group = servers_.size() - std::ranges::count_if(servers_, is_elsewhere);
@@ -120,6 +121,14 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
       return line.server == &server && is_worth_waiting_for(line, now);
     });
     if (!has_hope && now >= server.next_dial) dial_server(server);
+  }
+}
+
+void Link::add_members() {
+  for (const std::string& address : options_.members) {
+    if (servers_.size() < kMaxKnownServers &&
+        std::ranges::count(servers_, address, &Server::address) == 0)
+      servers_.push_back({address});
   }
 }
 

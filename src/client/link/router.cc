@@ -68,8 +68,10 @@ Link& Router::link(VolumeId volume) {
   options.servers = known_servers();
   options.is_first = links_.empty();
   options.handles_for = std::bind_front(&Router::handles_for, this);
-  if (const auto root = links_.find(VolumeId::root); root != links_.end())
+  if (const auto root = links_.find(VolumeId::root); root != links_.end()) {
     options.share_timing = &root->second.timing();
+    options.members = root->second.members();  // they know where the volume is
+  }
   // Batches for any volume may carry guesses about that one.
   options.on_gone_back = std::bind_front(&Router::stop, this);
   Link& made = links_.try_emplace(volume, io_, std::move(options)).first->second;

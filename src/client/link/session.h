@@ -71,6 +71,7 @@ class Session {
   // A server has sent a Welcome. Nothing more may be passed on from earlier connections.
   // A question that its version lacks fails with EPROTONOSUPPORT.
   void connected(FormatVersion version = kNewestVersion);
+  void raise_version(FormatVersion version) { version_ = version; }
   void disconnected();
   void receive(Judgement judgement);
   void receive(Reply reply);

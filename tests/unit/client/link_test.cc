@@ -57,15 +57,28 @@ class LinkTest : public testing::Test {
     return server;
   }
 
+  FakeConnection& join_sequencer(FormatVersion version) {
+    FakeConnection& server = open_follower("a:1", true);
+    server.answer(sequencers_pong());
+    server.handlers.on_message(encode(ToClient(Welcome{.epoch = 2, .version = version})));
+    return server;
+  }
+  static Pong sequencers_pong() {
+    return {
+        .sent = Clock::now().time_since_epoch().count(), .now = wall_time().count(), .epoch = 2};
+  }
+
   asio::io_context io;
   std::map<std::string, std::vector<std::shared_ptr<FakeConnection>>> dialled;
   Link link{io,
             {.tls = *Tls::create(*Authority::create().issue_user("alice", {})),
              .servers = {"a:1", "b:1"},
-             .dialer = [this](asio::io_context&, auto, const std::string& address, auto handlers) {
-               return dialled[address].emplace_back(
-                   std::make_shared<FakeConnection>(io, std::move(handlers)));
-             }}};
+             .on_welcome = [](const Welcome&) { return Status(); },
+             .dialer =
+                 [this](asio::io_context&, auto, const std::string& address, auto handlers) {
+                   return dialled[address].emplace_back(
+                       std::make_shared<FakeConnection>(io, std::move(handlers)));
+                 }}};
 };
 
 TEST_F(LinkTest, PollsOnlyAFollowerThatWouldNotTellOfItsOffice) {
@@ -106,6 +119,31 @@ TEST_F(LinkTest, LeavesAGroupThatSendsItOnAtOnce) {
   server.handlers.on_open();
   server.answer({.elsewhere = {"c:1"}});
   EXPECT_TRUE(server.is_closed);
+  run_until([&] { return dialled.contains("c:1"); });
+}
+
+TEST_F(LinkTest, TellsOfClosesOnceAPongSaysThatTheVersionHasRisen) {
+  FakeConnection& server = join_sequencer(kClosesVersion - 1);
+  const ClosedFile closed{.ino = Ino{5}};
+  link.tell_of_closes({&closed, 1});
+  EXPECT_FALSE(std::holds_alternative<TellOfCloses>(server.sent.back()));
+  Pong pong = sequencers_pong();
+  pong.version = kClosesVersion;
+  server.answer(pong);
+  server.answer(sequencers_pong());  // an older server's says nothing
+  link.tell_of_closes({&closed, 1});
+  EXPECT_TRUE(std::holds_alternative<TellOfCloses>(server.sent.back()));
+}
+
+TEST_F(LinkTest, DialsTheMembersThatItWasToldOfOnlyOnceItsSequencerIsLost) {
+  FakeConnection& server = join_sequencer(kNewestVersion);
+  Pong pong = sequencers_pong();
+  pong.members = {"a:1", "c:1"};
+  server.answer(pong);
+  io.poll();
+  EXPECT_FALSE(dialled.contains("c:1"));
+  server.principal.name = "a:1";
+  server.handlers.on_close({ECONNRESET, "a:1: reset"});
   run_until([&] { return dialled.contains("c:1"); });
 }
 
