@@ -403,6 +403,16 @@ std::vector<std::string> Node::client_addresses() const {
   return addresses;
 }
 
+std::vector<std::string> Node::client_addresses_heard() const {
+  const PeerView view = parts_->peers.view();
+  std::vector<std::string> addresses;
+  for (const Member& member : view.membership().members) {
+    if (const Report* const report = view.find(member.id))
+      addresses.push_back(report->client_address);
+  }
+  return addresses;
+}
+
 void Node::set_guests(unsigned count, bool have_all_caught_up) {
   parts_->guests = count;
   parts_->peers.publish([&](Report& self) { self.lacks_volumes = !have_all_caught_up; });

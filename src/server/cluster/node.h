@@ -65,6 +65,7 @@ class Node {
   Status finish_founding();
   // Of all the members; none unless they all answer.
   std::vector<std::string> client_addresses() const;
+  std::vector<std::string> client_addresses_heard() const;  // of those that answer
 
   // The rest are for a host. A server that has lost its disk does not vote while it lacks volumes.
   void set_guests(unsigned count, bool have_all_caught_up);

@@ -17,6 +17,9 @@ void ConnectionHandler::pong(const Ping& ping, Time held) {
   } else if (standing.sequencer) {
     pong.epoch = epoch_for_clients(services_.config.generation, standing.sequencer->epoch());
     pong.is_full = standing.sequencer->is_full();
+    // The sequencer's thread set `own_version` before the Welcome, and never changes it.
+    if (welcomed_) pong.version = std::min(caller_->own_version, standing.version);
+    if (welcomed_) pong.members = services_.directory.members();
   } else if (standing.is_frozen) {
     pong.reason = kVolumeIsMoving;
     const auto table = services_.directory.table();

@@ -31,6 +31,8 @@ class Directory {
   // Whether this server counts towards its group's majority. A single server does.
   virtual bool votes() const { return true; }
   virtual bool has_hung_disk() const { return false; }
+  // "host:port" of this group's servers that answer. Empty for a single server.
+  virtual std::vector<std::string> members() const { return {}; }
 
   // Addresses to dial, of which one is the volume's sequencer. They change when it moves.
   std::vector<std::string> servers_of(VolumeId volume) const {

@@ -131,7 +131,7 @@ std::string Monitor::respond(std::string_view request) const {
   if (!request.starts_with("GET /health ")) return http("404 Not Found", "/metrics, /health\n");
   constexpr std::string_view kUnwell = "503 Service Unavailable";
   if (services_.directory.has_hung_disk()) return http(kUnwell, "its disk hangs\n");
-  const auto [sequencer, guidance, is_frozen] = services_.standing();
+  const auto [sequencer, guidance, is_frozen, version] = services_.standing();
   if (!services_.store.latest().sound()) return http(kUnwell, "the store is damaged\n");
   for (const VolumeStatus& volume : services_.directory.hosted()) {
     if (volume.is_lost)

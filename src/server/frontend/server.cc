@@ -134,6 +134,7 @@ class RunningServer final : public Server, private LogListener {
       monitor_ = std::move(*monitor);
     }
     frozen_by_ = store_.latest().get(freeze_key()).value_or(FreezeRow{}).number;
+    version_ = store_.latest().get(share_key()).value_or(ShareRow{}).cluster_version();
     note_table();
     log_.start(store_.applied(), *this);
     upkeep_.emplace(store_, log_, config_.sweep_every);
@@ -242,6 +243,24 @@ class RunningServer final : public Server, private LogListener {
     return at_hand();
   }
 
+  void pause(PauseId pause, OnCut done) override {
+    if (const auto sequencer = standing().sequencer)
+      sequencer->run([pause, done = std::move(done)](Sequencer& own) { done(own.pause(pause)); });
+  }
+
+  void release(PauseId pause, const SnapshotsAtCut& snapshots, OnCut done) override {
+    if (const auto sequencer = standing().sequencer) {
+      sequencer->run([pause, snapshots, done = std::move(done)](Sequencer& own) {
+        own.release(pause, snapshots, done);
+      });
+    }
+  }
+
+  Time awaits_cut() override {
+    const auto sequencer = standing().sequencer;
+    return sequencer ? sequencer->awaits_cut() : 0;
+  }
+
  private:
   Connection::Handlers attend(std::shared_ptr<Connection> connection) {
     std::lock_guard lock(mutex_);
@@ -271,7 +290,7 @@ class RunningServer final : public Server, private LogListener {
 
   Standing standing() {
     std::lock_guard lock(mutex_);
-    return {standing_.sequencer, standing_.guidance, is_frozen()};
+    return {standing_.sequencer, standing_.guidance, is_frozen(), version_};
   }
 
   bool is_frozen() const { return frozen_by_ >= table_freeze_; }
@@ -323,6 +342,8 @@ class RunningServer final : public Server, private LogListener {
         if (table_of(row.key) == Table::revoked) shut_out(revocation_in(row.key, *row.value));
         if (table_of(row.key) == Table::leases && config_.volume != VolumeId::root)
           highest_lease_ = std::max(highest_lease_.load(), number_of(row.key));
+        if (row.key == share_key() && row.value)
+          version_ = decode<ShareRow>(*row.value).value_or(ShareRow{}).cluster_version();
         if (table_of(row.key) == Table::freeze) freeze = decode<FreezeRow>(*row.value)->number;
       }
     };
@@ -414,6 +435,7 @@ class RunningServer final : public Server, private LogListener {
         return std::max(guess.value_or(0), directory_.highest_lease());
       };
     }
+    options.has_other_volumes = [this] { return directory_.table()->volumes.size() > 1; };
     if (clock_) options.knows_the_time = [clock = clock_] { return clock->was_told(); };
     options.send_to_volume = std::bind_front(&VolumeLinks::send, links);
     auto sequencer = std::make_shared<SequencerThread>(
@@ -475,6 +497,7 @@ class RunningServer final : public Server, private LogListener {
 
   RecentEntries recent_;
   std::atomic<uint64_t> highest_lease_ = 0;
+  std::atomic<FormatVersion> version_ = 0;
 
   // For starting and stopping the sequencer, which the log and a move both do. It is taken first.
   std::mutex office_mutex_;

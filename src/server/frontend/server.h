@@ -8,6 +8,7 @@
 #include "server/log/log.h"
 #include "server/store/store.h"
 #include "wire/net/tls.h"
+#include "wire/protocol/cuts.h"
 
 namespace ahead::server {
 
@@ -40,6 +41,15 @@ class Server {
   virtual void note_table() = 0;
   virtual Result<Position> freeze(uint32_t number) = 0;
   virtual Result<std::vector<std::string>> entries_after(Position position) = 0;
+
+  // For cuts: see volumes/cutter.h. These do not wait. `done` is called on any thread, or dropped
+  // if this server is not the sequencer, or ceases to be it.
+  using OnCut = std::function<void(VolumeAtCut)>;
+  virtual void pause(PauseId pause, OnCut done) = 0;
+  // Without `done`, the volume is not in the cut.
+  virtual void release(PauseId pause, const SnapshotsAtCut& snapshots, OnCut done) = 0;
+  // The time of day, if it is the sequencer and a scheduled snapshot waits for a cut. Otherwise 0.
+  virtual Time awaits_cut() = 0;
 };
 
 }  // namespace ahead::server

@@ -19,7 +19,8 @@ inline constexpr char kVolumeIsMoving[] = "the volume is moving to another group
 struct Standing {
   std::shared_ptr<SequencerThread> sequencer;  // null if it is not
   Guidance guidance;
-  bool is_frozen = false;  // for a move, so that the volume may be served elsewhere by now
+  bool is_frozen = false;     // for a move, so that the volume may be served elsewhere by now
+  FormatVersion version = 0;  // the cluster's, as the log has saved it
 };
 
 // What a server's connections share.

@@ -31,6 +31,7 @@ std::optional<LogPoint>* point_in(ToClient& answer) {
 Sequencer::Sequencer(const Options& options, const State& store, Log& log, Counters& counters)
     : options_(options),
       counters_(counters),
+      log_(log),
       state_(store, log, options.epoch, options.last, options.cache_bytes),
       sessions_(state_, options.lock_lease),
       orphans_(state_, options.orphan_grace) {
@@ -105,6 +106,7 @@ void Sequencer::take_office(Clock::time_point now) {
 
 void Sequencer::set_clock(Clock::time_point now) {
   state_.set_clock(clock_ = now);
+  pause_.set_clock(now);
   read_leases_.set_clock(now);
   reservations_.set_clock(now);
   neighbours_.set_clock(std::chrono::nanoseconds(now.time_since_epoch()).count());
@@ -373,7 +375,7 @@ Position Sequencer::send_end(const Respond& to, WarningEnd end) {
 
 void Sequencer::committed(Position position) {
   state_.committed(position);
-  snapshots_.publish();
+  if (!is_paused()) snapshots_.publish();
   saved(position);
 }
 
@@ -409,7 +411,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   sessions_.expire(now_);
   orphans_.collect(now_);
   const SnapshotId newest = state_.newest_snapshot();
-  snapshots_.tick(elapsed);
+  snapshots_.tick(elapsed, options_.has_other_volumes());
   if (state_.newest_snapshot() > newest) backdating_.note_tree(root_of(options_.volume));
   long_writes_.tick(now_);
   if (const auto date = backdating_.now()) change_turns_.sweep(date->time);

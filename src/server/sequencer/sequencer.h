@@ -4,6 +4,7 @@
 
 #include "server/sequencer/change_turns.h"
 #include "server/sequencer/counters.h"
+#include "server/sequencer/cut_pause.h"
 #include "server/sequencer/number_leases.h"
 #include "server/sequencer/orphans.h"
 #include "server/sequencer/read_leases.h"
@@ -60,6 +61,7 @@ class Sequencer {
     std::function<std::shared_ptr<const VolumeTable>()> newest_table = [] { return nullptr; };
     std::function<uint64_t()> highest_lease = [] { return uint64_t{0}; };
     std::function<bool()> has_heard_every_group = [] { return true; };
+    std::function<bool()> has_other_volumes = [] { return false; };
     bool holds_revocations = false;  // for the whole share, as the root volume does
     // Whether the time of day that its thread reads next will be the share's.
     std::function<bool()> knows_the_time = [] { return true; };
@@ -150,8 +152,17 @@ class Sequencer {
     backdating_.set_clock(clock_);
   }
   Clock::time_point next_due() const {
-    return std::min(state_.next_due(), reservations_.next_due());
+    return std::min({state_.next_due(), reservations_.next_due(), pause_.next_due()});
   }
+
+  // For cuts: see volumes/cutter.h. The driver gives the time first. While it is paused, the driver
+  // should neither handle() nor tick(). `done` is called on any thread, or never if this sequencer
+  // has been deposed. Without it, the volume is not in the cut.
+  VolumeAtCut pause(PauseId pause);
+  bool is_paused() const { return pause_.is_on(); }
+  void release(PauseId pause, const SnapshotsAtCut& snapshots,
+               const std::function<void(VolumeAtCut)>& done);
+  Time awaits_cut() { return snapshots_.awaits_cut(); }
 
   // Whether many callers wait for their turn, which verdicts then say.
   void set_busy(bool busy) { busy_ = busy; }
@@ -166,9 +177,9 @@ class Sequencer {
   Position last_written() const {
     return last_closed() + (state_.open_bytes() > EntryWriter::kHeadBytes);
   }
-  // The log is behind: handle nothing more for now.
+  // The log is behind, or a cut is being taken: handle nothing more for now.
   bool congested() const {
-    return state_.uncommitted_bytes() >= kMaxUncommittedBytes ||
+    return is_paused() || state_.uncommitted_bytes() >= kMaxUncommittedBytes ||
            state_.pending_chunks().bytes() >= kMaxPendingChunkBytes;
   }
   uint64_t bytes_logged() const { return state_.bytes_logged(); }
@@ -261,6 +272,8 @@ class Sequencer {
 
   const Options options_;
   Counters& counters_;
+  Log& log_;
+  CutPause pause_;
   StateCache state_;
   Sessions sessions_;
   Orphans orphans_;

@@ -22,6 +22,14 @@ std::string scheduled_name(const SnapshotSchedule& schedule, Time due) {
   return schedule.name + "." + text;
 }
 
+// The last sequencer's clock may have been a little ahead. One that was far ahead must not stop the
+// schedule until its date comes. Periods that passed while the servers were down are not made up
+// for.
+bool is_due(const SnapshotSchedule& schedule, Time now) {
+  const Time period = now - now % schedule.every;
+  return period != schedule.last_due && period != schedule.last_due - schedule.every;
+}
+
 }  // namespace
 
 Snapshots::Snapshots(StateCache& state, Ino root, std::function<void(const Change&)> on_change)
@@ -96,6 +104,26 @@ int Snapshots::create(const CreateSnapshot& order, const std::string& schedule) 
   all_.push_back({row, state_.open_position()});
   has_unpublished_ = true;
   return 0;
+}
+
+int Snapshots::take_at_cut(const SnapshotsAtCut& order) {
+  // Each sequencer reads the share's clock a little differently, and one that lags would otherwise
+  // miss the cut at the start of a period.
+  if (order.due_at != 0 && now_ != 0)
+    take_due(order.due_at - now_ < kSecond ? std::max(now_, order.due_at) : now_, order.token);
+  if (order.name.empty()) return 0;
+  const auto earlier_attempt = std::ranges::find_if(all_, [&](const Known& one) {
+    return one.row.name == order.name && one.row.token < order.token &&
+           (one.row.token ^ order.token) >> SnapshotsAtCut::kAttemptBits == 0;
+  });
+  if (earlier_attempt != all_.end()) remove({.id = earlier_attempt->row.id});
+  return create({.name = order.name, .token = order.token, .lifetime = order.lifetime});
+}
+
+Time Snapshots::awaits_cut() {
+  const SnapshotPlanRow* const plan = leaves_to_cuts_ ? state_.find(snapshot_plan_key()) : nullptr;
+  const auto is_due_now = [this](const SnapshotSchedule& one) { return is_due(one, now_); };
+  return plan && std::ranges::any_of(plan->schedules, is_due_now) ? now_ : 0;
 }
 
 int Snapshots::make_folder() {
@@ -209,29 +237,32 @@ void Snapshots::count_down(Time elapsed) {
   }
 }
 
-void Snapshots::tick(Time elapsed) {
+void Snapshots::tick(Time elapsed, bool has_other_volumes) {
+  constexpr Time kPatienceForCut = 10 * kSecond;
   publish();
   if (now_ == 0) return;
   count_down(elapsed);
-  const SnapshotPlanRow* const plan = state_.find(snapshot_plan_key());
-  for (size_t index = 0; plan && index < plan->schedules.size(); index++) take_if_due(index);
+  leaves_to_cuts_ = has_other_volumes && state_.find(share_key())->cluster_version() >= kCutVersion;
+  awaited_cut_ = awaits_cut() != 0 ? awaited_cut_ + elapsed : 0;
+  if (!leaves_to_cuts_ || awaited_cut_ > kPatienceForCut) take_due(now_, 0);
   delete_unwanted();
 }
 
-// Periods that passed while the servers were down are not made up for.
-void Snapshots::take_if_due(size_t index) {
-  const SnapshotSchedule schedule = state_.find(snapshot_plan_key())->schedules.at(index);
-  const Time due = now_ - now_ % schedule.every;
-  // The last sequencer's clock may have been a little ahead. One that was far ahead must not stop
-  // the schedule until its date comes.
-  if (due == schedule.last_due || due == schedule.last_due - schedule.every) return;
-  const std::string name = scheduled_name(schedule, due);
-  if (const int error = create({.name = name}, schedule.name)) {
-    log_warning("cannot take the snapshot ", name, ": ",
-                error == EMLINK ? "the volume has as many as it can" : std::strerror(error));
+void Snapshots::take_due(Time now, uint64_t token) {
+  awaited_cut_ = 0;
+  const SnapshotPlanRow* const plan = state_.find(snapshot_plan_key());
+  for (size_t index = 0; plan && index < plan->schedules.size(); index++) {
+    const SnapshotSchedule schedule = plan->schedules[index];
+    if (!is_due(schedule, now)) continue;
+    const Time period = now - now % schedule.every;
+    const std::string name = scheduled_name(schedule, period);
+    if (const int error = create({.name = name, .token = token}, schedule.name)) {
+      log_warning("cannot take the snapshot ", name, ": ",
+                  error == EMLINK ? "the volume has as many as it can" : std::strerror(error));
+    }
+    change_plan().schedules.at(index).last_due = period;
+    state_.keep();
   }
-  change_plan().schedules.at(index).last_due = due;
-  state_.keep();
 }
 
 // The oldest goes only once its successor can be read.

@@ -11,6 +11,7 @@
 
 #include "server/sequencer/change.h"
 #include "server/sequencer/state/state_cache.h"
+#include "wire/protocol/cuts.h"
 
 namespace ahead::server {
 
@@ -25,11 +26,16 @@ class Snapshots {
   int create(const CreateSnapshot& order, const std::string& schedule = {});
   int remove(const DeleteSnapshot& order);
   int set_schedule(const ScheduleSnapshots& order);
+  int take_at_cut(const SnapshotsAtCut& order);
+
+  // The time of day, if a scheduled snapshot is due and waits for a cut. Otherwise 0.
+  Time awaits_cut();
 
   // Names those that the store now has.
   void publish();
-  // Takes those that are due, and deletes those that are no longer wanted.
-  void tick(Time elapsed);
+  // Takes those that are due, and deletes those that are no longer wanted. If the share has other
+  // volumes, one that is due is first left to a cut, so that theirs are of the same moment.
+  void tick(Time elapsed, bool has_other_volumes);
 
  private:
   struct Known {
@@ -42,7 +48,7 @@ class Snapshots {
   void leave_mark(SnapshotRow& row);
   int make_folder();
   void set_name(Ino folder, const std::string& name, Ino ino);
-  void take_if_due(size_t schedule);
+  void take_due(Time now, uint64_t token);
   void count_down(Time elapsed);
   void delete_unwanted();
   SnapshotPlanRow& change_plan();
@@ -53,7 +59,9 @@ class Snapshots {
   std::vector<Known> all_;  // oldest first
   bool has_unpublished_ = true;
   Time now_ = 0;
-  Time unlogged_ = 0;  // by how much the log's `time_left`s are behind
+  bool leaves_to_cuts_ = false;
+  Time awaited_cut_ = 0;  // for this long
+  Time unlogged_ = 0;     // by how much the log's `time_left`s are behind
 };
 
 }  // namespace ahead::server

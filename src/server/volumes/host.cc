@@ -80,8 +80,11 @@ Status Host::run(std::stop_token stop) {
   });
   std::jthread walls(std::bind_front(&Host::keep_walls, this));
   std::jthread ghosts(std::bind_front(&Host::keep_ghosts_true, this));
+  std::jthread schedules(std::bind_front(&Host::keep_schedules, this));
   const Status kept = keep_residents(stop);
 
+  ending_.request_stop();
+  schedules.request_stop();
   inquiry.request_stop();
   errands.request_stop();
   walls.request_stop();

@@ -44,6 +44,9 @@ class Host final : private Directory {
   bool has_hung_disk() const override {
     return premises_.node && premises_.node->report().has_hung_disk;
   }
+  std::vector<std::string> members() const override {
+    return premises_.node ? premises_.node->client_addresses_heard() : std::vector<std::string>();
+  }
   Residents residents() const;
   std::shared_ptr<const Resident> find_resident(VolumeId volume) const;
   bool awaits_revocations() const;
@@ -67,7 +70,17 @@ class Host final : private Directory {
   bool is_served(VolumeId volume) const;
   Result<std::string> control(const std::string& name, const cluster::PeerCall& call);
 
+  // These are in host_cuts.cc.
+  void each_server(const std::function<void(VolumeId, Server&)>& visit) const;
+  std::vector<VolumeAtCut> pause(const cluster::PauseVolumes& order);
+  std::vector<VolumeAtCut> release(const cluster::ReleaseVolumes& order);
+  Result<Cut> take_cut(const cluster::TakeCut& wish);
+  void keep_schedules(std::stop_token stop);
+
   Premises premises_;
+  std::stop_source ending_;  // requested when run() is about to return
+  const std::stop_token stop_ = ending_.get_token();
+  std::mutex cutting_;
   const std::string folder_ = premises_.config.data + "/volumes";
   std::shared_ptr<Resident> base_;
   Inquiry inquiry_{premises_, [this](const VolumeTable& table) { adopt(table); },

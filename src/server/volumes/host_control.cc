@@ -86,6 +86,11 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerCa
     return encode(own->version > exchange->known ? *own : VolumeTable{.version = own->version});
   }
   if (std::holds_alternative<cluster::AskVolumes>(request)) return encode(hosted());
+  if (const auto* wish = std::get_if<cluster::TakeCut>(&request)) return encoded(take_cut(*wish));
+  if (const auto* order = std::get_if<cluster::PauseVolumes>(&request))
+    return encode(pause(*order));
+  if (const auto* order = std::get_if<cluster::ReleaseVolumes>(&request))
+    return encode(release(*order));
   if (std::holds_alternative<cluster::AskReport>(request) && premises_.node)
     return encode(premises_.node->report());
   const auto* const ask = std::get_if<cluster::AskGhost>(&request);

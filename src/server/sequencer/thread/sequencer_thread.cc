@@ -121,9 +121,11 @@ void SequencerThread::Loop::run() {
   sequencer_.take_office(next_tick);
   for (;;) {
     const bool has_work = can_gather() || next_to_handle() != groups_.end();
-    News news = owner_.take_news(
-        has_work ? Clock::time_point::min()
-                 : std::min({next_tick, sequencer_.next_due(), scheduler_.next_due()}));
+    const bool was_paused = sequencer_.is_paused();
+    News news =
+        owner_.take_news(has_work ? Clock::time_point::min()
+                                  : std::min({was_paused ? Clock::time_point::max() : next_tick,
+                                              sequencer_.next_due(), scheduler_.next_due()}));
     if (news.stopping) return;
 
     const Clock::time_point start = Clock::now();
@@ -138,10 +140,12 @@ void SequencerThread::Loop::run() {
     for (const Errand& errand : news.errands) errand(sequencer_);
     scheduler_.add(news.arrived, start);
     // Ticks that were missed are not made up: a server that was paused takes nobody's locks.
-    if (start >= next_tick) {
+    const bool ticks = start >= next_tick && !sequencer_.is_paused();
+    if (ticks) {
       tick();
       next_tick = start + kTick;
     }
+    if (ticks || was_paused) owner_.awaits_cut_ = sequencer_.awaits_cut();
 
     wake_waiters();
     if (can_gather()) gather_group();

@@ -37,7 +37,8 @@ class SequencerThread {
   ~SequencerThread() { stop(); }
 
   Epoch epoch() const { return epoch_; }
-  bool is_full() const { return is_full_; }  // see Judgement
+  bool is_full() const { return is_full_; }        // see Judgement
+  Time awaits_cut() const { return awaits_cut_; }  // see Snapshots
   void submit(Work work);
   // For what costs next to nothing and must not wait for a turn, such as another volume's
   // heartbeat.
@@ -70,6 +71,7 @@ class SequencerThread {
   const Epoch epoch_;
   const TimeOfDay time_of_day_;
   std::atomic<bool> is_full_ = false;
+  std::atomic<Time> awaits_cut_ = 0;
   std::mutex mutex_;
   std::condition_variable changed_;
   News news_;
