@@ -1,7 +1,6 @@
 // `ahead backup`, `verify-backup` and `restore`. See docs/operate/backups.md.
 #include <filesystem>
 #include <iostream>
-#include <list>
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
@@ -9,6 +8,7 @@
 #include "tools/admin/backup.h"
 #include "tools/admin/backup_replacing.h"
 #include "tools/admin/backup_shelf.h"
+#include "tools/admin/backup_sources.h"
 #include "tools/admin/cluster_folder.h"
 #include "tools/admin/commands.h"
 #include "tools/admin/restore.h"
@@ -48,131 +48,6 @@ Result<BackupChain> open_base(const std::string& base_path, const std::string& p
   }
   return base;
 }
-
-// The snapshot from which one volume is backed up, or else the live volume. A link that lay idle
-// while another volume was being copied would have lapsed, so each step makes its own.
-class BackupSource {
- public:
-  BackupSource(const Arguments& arguments, VolumeEntry volume)
-      : arguments_(arguments), volume_(std::move(volume)) {}
-  BackupSource(const BackupSource&) = delete;
-  ~BackupSource() {
-    if (!is_own_) return;
-    if (const auto servers = reach_as_administrator(arguments_, volume_.id))
-      std::ignore = (*servers)->ask(DeleteSnapshot{root_of(volume_.id), snapshot_.id});
-  }
-
-  Status choose() {
-    // If the backup is killed, its snapshot must not hold on to the room for ever.
-    constexpr Time kLifetime = 7 * 86'400 * kSecond;
-    const auto link = reach_as_administrator(arguments_, volume_.id);
-    AHEAD_TRY(link);
-    client::DirectLink& servers = **link;
-    // A backup's own credentials are not shown a root that lies below a closed folder.
-    if (is_cluster_folder(arguments_) && !servers.welcome().root.is_folder()) {
-      return Error{ENOENT, "/" + volume_.path + " is " + kVolumeIsLost +
-                               "; if no backup has it, `ahead volume create --empty` gives it up"};
-    }
-    const auto root = servers.ask(FetchXattrs{root_of(volume_.id)});
-    AHEAD_TRY(root);
-    if (awaits_restore(root->facts.inodes.at(0))) {
-      return Error{
-          EBUSY,
-          "/" + volume_.path +
-              " is half restored: run `ahead restore` again, or to give that up, `chmod` it"};
-    }
-    const auto progress = sign_of_restore(servers);
-    AHEAD_TRY(progress);
-    if (!progress->empty())
-      return Error{
-          EBUSY,
-          "the share is half restored: run `ahead restore` again, or to give that up, remove " +
-              *progress};
-
-    const bool takes_own = is_cluster_folder(arguments_) && !arguments_.has("--snapshot");
-    const auto found =
-        servers.welcome().version < 7 ? Error{EPROTO, "that needs every server to be upgraded"}
-        : takes_own ? take_snapshot(servers, concat("backup.", wall_time().count()), kLifetime)
-        : arguments_.has("--snapshot") ? find_snapshot(servers, arguments_.text("--snapshot"))
-                                       : recent_snapshot(servers);
-    if (!found && arguments_.has("--snapshot"))
-      return Error{found.error().code, "/" + volume_.path + ": " + found.error().message};
-    if (!found) {
-      std::cerr << "/" << volume_.path
-                << " is read as it is now, without a snapshot: " << found.error().message
-                << std::endl;
-      return {};
-    }
-    snapshot_ = *found;
-    is_own_ = takes_own;
-    const auto past_progress = sign_of_restore(servers);
-    AHEAD_TRY(past_progress);
-    if (!past_progress->empty())
-      return Error{EBUSY, concat("the snapshot ", snapshot_.name, " of /", volume_.path,
-                                 " shows it half restored: take another")};
-    if (!takes_own) {
-      std::cout << "/" << volume_.path << " is read from the snapshot " << snapshot_.name << ", of "
-                << format_moment(moment()) << "." << std::endl;
-    }
-    return {};
-  }
-
-  Status add_to(BackupMaker& maker) const {
-    const auto servers = reach_as_administrator(arguments_, volume_.id);
-    AHEAD_TRY(servers);
-    Status added = maker.add_volume(**servers, in_slot(snapshot_.slot, root_of(volume_.id)));
-    if (added && !is_live()) added = check_snapshot_stands(**servers);
-    if (added) return {};
-    return Error{added.error().code, "/" + volume_.path + ": " + added.error().message};
-  }
-  bool is_live() const { return snapshot_.slot == SnapshotSlot::none; }
-  Time moment() const { return snapshot_.taken; }
-  BackupMark mark() const { return {root_of(volume_.id), snapshot_.mark()}; }
-
- private:
-  // It is read by its slot, which passes to a later one once it has been deleted.
-  Status check_snapshot_stands(client::DirectLink& servers) const {
-    const auto report = list_snapshots(servers);
-    AHEAD_TRY(report);
-    if (std::ranges::count(report->snapshots, snapshot_.id, &VolumeSnapshot::id) > 0) return {};
-    return Error{ESTALE, "the snapshot " + snapshot_.name + " has been deleted meanwhile"};
-  }
-
-  // The path of the folder in which an unfinished restore keeps its records, or "".
-  Result<std::string> sign_of_restore(client::DirectLink& servers) const {
-    const Ino root = in_slot(snapshot_.slot, root_of(volume_.id));
-    const auto is_half_restored = has_unfinished_restore(servers, root);
-    AHEAD_TRY(is_half_restored);
-    if (*is_half_restored)
-      return concat(volume_.path.empty() ? "" : "/", volume_.path, "/.ahead-restore");
-    if (volume_.id != VolumeId::root || arguments_.has("--volume")) return std::string();
-    const auto marker = marker_of_unfinished_restore(servers, root);
-    AHEAD_TRY(marker);
-    return marker->empty() ? "" : "/" + *marker;
-  }
-
-  // The newest, if a schedule keeps that up to date. One that was taken by hand, or by a weekly or
-  // stuck schedule, would have the nightly backup save the same old state again and again.
-  static Result<VolumeSnapshot> recent_snapshot(client::DirectLink& servers) {
-    constexpr Time kLongestPeriod = 86'400 * kSecond, kSlack = 60 * kSecond;
-    const auto report = list_snapshots(servers);
-    AHEAD_TRY(report);
-    if (!report->snapshots.empty() && !report->schedules.empty()) {
-      const Time period = std::ranges::min(report->schedules, {}, &SnapshotSchedule::every).every;
-      const Time age = wall_time().count() - report->snapshots.back().taken;
-      if (std::abs(age) <= std::min(period, kLongestPeriod) + kSlack)
-        return report->snapshots.back();
-    }
-    return Error{ENOENT,
-                 "no schedule has taken one lately, and these credentials cannot: see `ahead "
-                 "snapshot schedule`"};
-  }
-
-  const Arguments& arguments_;
-  const VolumeEntry volume_;
-  VolumeSnapshot snapshot_{.taken = wall_time().count()};  // without a slot, the live volume
-  bool is_own_ = false;
-};
 
 // The reply has the inode and its lists too, all of one moment.
 Result<Inode> note_folder(client::DirectLink& link, Ino folder, BackupVolume& below) {
@@ -222,14 +97,36 @@ Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, Backup
     *volumes = {*chosen};
   }
   std::ranges::sort(*volumes, {}, &VolumeEntry::path);
-  if (volumes->back().id == VolumeId::root) return volumes;
-  for (const VolumeEntry& volume : *volumes) {
+  return volumes;
+}
+
+Status note_volumes(const Arguments& arguments, const BackupSources& sources, BackupPiece& head) {
+  for (const VolumeEntry& volume : sources.lacking)
+    head.lacking.push_back({root_of(volume.id), volume.path, volume.group});
+  if (sources.all.back().volume().id == VolumeId::root) return {};
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto is_lacking = [&](Ino folder) {
+    return std::ranges::count(sources.lacking, volume_of(folder), &VolumeEntry::id) > 0;
+  };
+  for (const BackupSource& source : sources.all) {
+    const VolumeEntry& volume = source.volume();
     BackupVolume& saved = head.volumes.emplace_back();
     saved = {root_of(volume.id), volume.path, volume.group};
-    if (volumes->size() == 1 || volume.above.empty()) continue;
-    AHEAD_TRY(note_folders_above(**link, saved));
+    if (sources.all.size() == 1 || volume.above.empty()) continue;
+    if (std::ranges::none_of(volume.above, is_lacking))
+      AHEAD_TRY(note_folders_above(**link, saved));
   }
-  return volumes;
+  return {};
+}
+
+Status check_lacks_nothing(const std::string& path, const BackupPiece& head) {
+  if (head.lacking.empty()) return {};
+  std::string paths;
+  for (const BackupVolume& volume : head.lacking)
+    paths += (paths.empty() ? "/" : ", /") + volume.path;
+  return Error{EHOSTDOWN, concat(path, " lacks ", format_count(head.lacking.size(), "volume"),
+                                 " that could not be reached when it was made: ", paths)};
 }
 
 // The table is read again, since volumes may have been made meanwhile.
@@ -272,19 +169,21 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
     AHEAD_TRY(opened);
     base = std::move(*opened);
   }
-  auto writer = BackupWriter::create(path, base || !head.volumes.empty() ? 2 : 1);
+  const bool has_volumes = volumes->back().id != VolumeId::root;
+  auto writer = BackupWriter::create(path, base || has_volumes ? 2 : 1);
   AHEAD_TRY(writer);
   const auto table = present_table(arguments);
   AHEAD_TRY(table);
-  const auto old = check_what_would_be_replaced(path, head, *table);
+  auto old = check_what_would_be_replaced(path, head.cluster, *volumes, *table);
   AHEAD_TRY(old);
   auto maker = std::make_unique<BackupMaker>(*writer);
   if (base) AHEAD_TRY(maker->build_on(*base));
 
-  // All the snapshots come first, so that their moments are close together.
-  std::list<BackupSource> sources;
-  for (const VolumeEntry& volume : *volumes)
-    AHEAD_TRY(sources.emplace_back(arguments, volume).choose());
+  auto chosen = choose_sources(arguments, *table, *volumes);
+  AHEAD_TRY(chosen);
+  AHEAD_TRY(note_volumes(arguments, *chosen, head));
+  if (*old) (*old)->note_lacking(head.lacking);
+  std::list<BackupSource>& sources = chosen->all;
   const auto is_incomplete = have_volumes_changed(arguments, *volumes);
   AHEAD_TRY(is_incomplete);
   if (*is_incomplete) return false;
@@ -302,6 +201,7 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
   if (*has_missed_one) return false;
   AHEAD_TRY(add_last_piece(arguments, *writer));
   AHEAD_TRY(put_in_place(*writer, path, head.moment, *old));
+  AHEAD_TRY(check_lacks_nothing(path, head));
   return true;
 }
 
@@ -400,7 +300,11 @@ Status restore_backup(const Arguments& arguments) {
                                              : restore(arguments, *backup, *revocations);
   AHEAD_TRY(names);
   std::cout << "Restored " << *names << " files and folders.\n";
-  return backup->check_listings();
+  AHEAD_TRY(backup->check_listings());
+  if (arguments.has("--path") || arguments.has("--volume")) return {};
+  const auto head = backup->newest().first_piece();
+  AHEAD_TRY(head);
+  return check_lacks_nothing(arguments.text("FILE"), *head);
 }
 
 Status verify_backup(const Arguments& arguments) {
@@ -414,22 +318,25 @@ Status verify_backup(const Arguments& arguments) {
   for (const BackupReader& file : backup->files()) files.push_back(file.path());
   std::vector<std::string> volumes;
   for (const BackupVolume& volume : backup->volumes()) volumes.push_back("/" + volume.path);
+  std::vector<std::string> lacking;
+  for (const BackupVolume& volume : head->lacking) lacking.push_back("/" + volume.path);
   if (arguments.has("--json")) {
     using nlohmann::json;
-    const json report = {{"entries", backup->names()},
-                         {"bytes", backup->content_bytes()},
-                         {"moment", head->moment ? json(format_moment(head->moment)) : json()},
-                         {"volumes", volumes},
-                         {"files", files}};
+    json report = {{"entries", backup->names()},
+                   {"bytes", backup->content_bytes()},
+                   {"moment", head->moment ? json(format_moment(head->moment)) : json()},
+                   {"volumes", volumes},
+                   {"files", files}};
+    if (!lacking.empty()) report["lacking"] = lacking;
     std::cout << report.dump(2, ' ', false, json::error_handler_t::replace) << std::endl;
-    return {};
+    return check_lacks_nothing(arguments.text("FILE"), *head);
   }
-  std::cout << "It is whole: " << backup->names() << " files and folders, "
-            << format_size(backup->content_bytes())
+  std::cout << (lacking.empty() ? "It is whole: " : "It is undamaged: ") << backup->names()
+            << " files and folders, " << format_size(backup->content_bytes())
             << (head->moment ? ", as of " + format_moment(head->moment) : "") << "." << std::endl;
   for (const std::string& file : std::span(files).subspan(1))
     std::cout << "It needs " << file << "." << std::endl;
-  return {};
+  return check_lacks_nothing(arguments.text("FILE"), *head);
 }
 
 }  // namespace

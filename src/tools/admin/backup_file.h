@@ -68,11 +68,12 @@ struct BackupPiece {
   // Of this volume, the file has only what has changed since the backup before it: see FetchBackup.
   Ino begins_difference_of{};
   VolumeId last_retired{};  // in the first piece: the highest number that no volume may have again
+  std::vector<BackupVolume> lacking;  // in the first piece: those that were down
 
   AHEAD_FIELDS(chunks, inodes, pages, xattrs, last)
   AHEAD_ADDED_FIELDS(cluster, revocations, moment, base, base_path, hashes, volumes,
                      roots_with_snapshots, parents_of_volumes, counts_left_out, authority, lists,
-                     marks, begins_difference_of, last_retired)
+                     marks, begins_difference_of, last_retired, lacking)
 };
 
 // Writes to "`path`.partial", so nothing is at `path` until the whole backup is durable.

@@ -11,16 +11,15 @@
 namespace ahead::tools {
 namespace {
 
-// Those that `old` holds and `head` does not. A number is another volume's if group 1 has gone back
+// Those that `old` holds and `kept` does not. A number is another volume's if group 1 has gone back
 // in time, so a different path must be explained by a renaming.
-std::vector<BackupVolume> volumes_dropped(const BackupPiece& old, const BackupPiece& head,
+std::vector<BackupVolume> volumes_dropped(const BackupPiece& old,
+                                          const std::vector<VolumeEntry>& kept,
                                           const VolumeTable& table) {
-  const auto volumes_of = [](const BackupPiece& piece) {
-    return piece.volumes.empty() ? std::vector<BackupVolume>(1) : piece.volumes;
-  };
-  std::vector<BackupVolume> dropped = volumes_of(old);
-  std::erase_if(dropped, [&, kept = volumes_of(head)](const BackupVolume& volume) {
-    const auto same = std::ranges::find(kept, volume.root, &BackupVolume::root);
+  std::vector<BackupVolume> dropped =
+      old.volumes.empty() ? std::vector<BackupVolume>(1) : old.volumes;
+  std::erase_if(dropped, [&](const BackupVolume& volume) {
+    const auto same = std::ranges::find(kept, volume_of(volume.root), &VolumeEntry::id);
     const VolumeEntry* const entry = table.find(volume_of(volume.root));
     return same != kept.end() && (same->path == volume.path || (entry && entry->namings > 0));
   });
@@ -53,23 +52,28 @@ Result<bool> is_less_than_half(const Extent& now, const BackupReader& old) {
 
 }  // namespace
 
+void Replaced::note_lacking(const std::vector<BackupVolume>& lacking) {
+  const auto held =
+      std::ranges::find_first_of(volumes, lacking, {}, &BackupVolume::root, &BackupVolume::root);
+  if (held != volumes.end()) lacking_volume = held->path;
+}
+
 // `backup` and `restore` take the same arguments, and after a disaster it is easy to type the first
 // for the second. So only a backup of this same cluster is replaced, and of no other volumes.
-Result<std::optional<Replaced>> check_what_would_be_replaced(const std::string& path,
-                                                             const BackupPiece& head,
-                                                             const VolumeTable& table) {
+Result<std::optional<Replaced>> check_what_would_be_replaced(
+    const std::string& path, ClusterId cluster, const std::vector<VolumeEntry>& volumes,
+    const VolumeTable& table) {
   struct stat status;
   const bool exists = ::stat(path.c_str(), &status) == 0;
   if (!exists && errno != ENOENT) return system_error(path);
   if (!exists || status.st_size == 0) return std::optional<Replaced>();
   const auto old = BackupReader::open(path);
   const auto first = old ? old->first_piece() : old.error();
-  if (first && first->cluster == head.cluster) {
-    Replaced replaced{*old, first->moment};
-    for (const BackupVolume& dropped : volumes_dropped(*first, head, table)) {
+  if (first && first->cluster == cluster) {
+    Replaced replaced{*old, first->moment, first->volumes};
+    for (const BackupVolume& dropped : volumes_dropped(*first, volumes, table)) {
       const VolumeEntry* const entry = table.find(volume_of(dropped.root));
-      const bool has_successor =
-          std::ranges::count(head.volumes, dropped.path, &BackupVolume::path) > 0;
+      const bool has_successor = std::ranges::count(volumes, dropped.path, &VolumeEntry::path) > 0;
       if (!has_successor && (!entry || !entry->is_deleted())) {
         return Error{EEXIST, path + " holds the volume /" + dropped.path +
                                  ", which the new backup would not, and was left as it is: choose "
@@ -100,7 +104,8 @@ Status put_in_place(BackupWriter& writer, const std::string& path, Time moment,
   // The incremental backups of an earlier release know a padded base by another fingerprint.
   const bool is_padded =
       old && old->file.fingerprint() != old->file.fingerprint(BackupReader::Padding::counted);
-  const bool keeps_old = has_shrunk || is_earlier || is_padded || (old && old->deleted_volume);
+  const bool keeps_old = has_shrunk || is_earlier || is_padded ||
+                         (old && (old->deleted_volume || old->lacking_volume));
   const std::string kept = !old        ? ""
                            : keeps_old ? name_for_good(old->file)
                                        : name_while_needed(old->file);
@@ -111,6 +116,9 @@ Status put_in_place(BackupWriter& writer, const std::string& path, Time moment,
   if (old && old->deleted_volume) {
     std::cerr << "The backup before it holds the former volume /" << *old->deleted_volume
               << ", and has been kept as " << kept << ".\n";
+  } else if (old && old->lacking_volume) {
+    std::cerr << "The backup before it holds /" << *old->lacking_volume << ", and has been kept as "
+              << kept << ".\n";
   } else if (!is_less) {
     std::cerr << "The backup before it could not be compared (" << is_less.error().message
               << "), and has been kept as " << kept << ".\n";

@@ -154,12 +154,11 @@ Result<Hash> authority_fingerprint(const Arguments& arguments) {
   return hash_chunk(to_pem(*certificate));
 }
 
-Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Arguments& arguments,
-                                                                   VolumeId volume) {
+Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(
+    const Arguments& arguments, VolumeId volume, std::optional<Clock::duration> patience) {
   const auto servers = client_addresses(arguments);
   AHEAD_TRY(servers);
-  const auto patience = arguments.duration("--patience");
-  AHEAD_TRY(patience);
+  if (!patience) AHEAD_TRY(assign(patience.emplace(), arguments.duration("--patience")));
   const auto tls =
       is_cluster_folder(arguments) ? strongest_tls(arguments.text("DIR")) : backup_tls(arguments);
   AHEAD_TRY(tls);

@@ -24,9 +24,10 @@ Result<std::string> listed_address(const Arguments& arguments, const std::string
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments);
 
 // With a server's credentials, and so as root, or else with a backup's. The command must have
-// --patience.
+// --patience, which is the default for `patience`.
 Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(
-    const Arguments& arguments, VolumeId volume = VolumeId::root);
+    const Arguments& arguments, VolumeId volume = VolumeId::root,
+    std::optional<Clock::duration> patience = std::nullopt);
 // The same, for the volume whose root is PATH. It fails unless the cluster is at version 7.
 Result<std::unique_ptr<client::DirectLink>> reach_volume(const Arguments& arguments);
 

@@ -12,11 +12,15 @@
 #include "fs/rules.h"
 #include "tools/admin/cluster_folder.h"
 #include "tools/admin/commands.h"
+#include "tools/admin/cuts.h"
+#include "tools/admin/volumes.h"
 
 namespace ahead::tools {
 namespace {
 
 using std::chrono::nanoseconds;
+
+constexpr char kDeletedAlready[] = " was taken, but has been deleted already";
 
 Ino root_at(const client::DirectLink& servers) { return servers.welcome().root.ino; }
 
@@ -34,6 +38,47 @@ Error explained(const Error& error) {
           "the volume's root holds a file or folder of its own named .snapshot: rename it"};
 }
 
+// That at PATH, and all below it.
+Result<std::vector<VolumeEntry>> volumes_from(const Arguments& arguments,
+                                              client::DirectLink& root) {
+  const auto top = volume_at(arguments, root, arguments.text("PATH"));
+  AHEAD_TRY(top);
+  auto volumes = all_volumes(arguments, root);
+  AHEAD_TRY(volumes);
+  std::erase_if(*volumes, [&](const VolumeEntry& one) {
+    return one.id != top->id && std::ranges::count(one.above, root_of(top->id)) == 0;
+  });
+  return volumes;
+}
+
+// Those that can be taken are, since any of them are of one moment.
+Status create_at_cut(const Arguments& arguments, const std::vector<VolumeEntry>& volumes,
+                     const VolumeTable& table, Time lifetime) {
+  const std::string name = arguments.text("NAME");
+  const auto cut = take_snapshots_at_cut(arguments, table, volumes, name, lifetime);
+  AHEAD_TRY(cut);
+  size_t taken = 0;
+  for (const VolumeAtCut& result : *cut) {
+    std::string trouble = result.error ? why_not_in_cut(result.error) : "";
+    if (result.error == 0) {
+      const auto servers = reach_as_administrator(arguments, result.volume);
+      const auto snapshot = servers ? await_snapshot(**servers, name) : servers.error();
+      if (!snapshot) trouble = snapshot.error().message;
+    }
+    taken += trouble.empty();
+    if (trouble.empty()) continue;
+    std::cerr << "/" << std::ranges::find(volumes, result.volume, &VolumeEntry::id)->path
+              << " is left out: " << trouble << std::endl;
+  }
+  if (taken > 0) {
+    std::cout << "Took " << format_count(taken, "snapshot") << " at one moment. Each is "
+              << kSnapshotsFolder << "/" << name << " in its volume's root.\n";
+  }
+  if (taken == volumes.size()) return {};
+  return Error{EIO, concat(volumes.size() - taken, " of the ", volumes.size(),
+                           " volumes have no snapshot of that moment")};
+}
+
 Status create(const Arguments& arguments) {
   const std::string name = arguments.text("NAME");
   AHEAD_TRY(check_snapshot_name(name, kMaxName));
@@ -42,6 +87,15 @@ Status create(const Arguments& arguments) {
   AHEAD_TRY(lifetime);
   if (arguments.has("--keep-for") && lifetime->count() < kSecond)
     return Error{EINVAL, "--keep-for must be at least 1s"};
+  if (arguments.has("--recursive")) {
+    const auto root = reach_as_administrator(arguments);
+    AHEAD_TRY(root);
+    const auto volumes = volumes_from(arguments, **root);
+    AHEAD_TRY(volumes);
+    const auto table = read_volume_table(arguments, **root);
+    AHEAD_TRY(table);
+    if (volumes->size() > 1) return create_at_cut(arguments, *volumes, *table, lifetime->count());
+  }
   const auto servers = reach_volume(arguments);
   AHEAD_TRY(servers);
   AHEAD_TRY(take_snapshot(**servers, name, lifetime->count()));
@@ -74,6 +128,7 @@ void print_json(const SnapshotReport& report) {
         {{"name", one.name},
          {"taken", format_moment(one.taken)},
          {"expires", one.expires ? json(format_moment(one.expires)) : json()},
+         {"cut", one.token ? json(concat(one.token)) : json()},
          {"schedule", one.schedule.empty() ? json() : json(one.schedule)}});
   }
   for (const SnapshotSchedule& one : report.schedules) {
@@ -180,12 +235,18 @@ Result<VolumeSnapshot> take_snapshot(client::DirectLink& servers, const std::str
     return Error{EMLINK,
                  concat("a volume can have ", kMaxSnapshots, " snapshots: delete one first")};
   }
+  auto taken = await_snapshot(servers, name);
+  if (taken && taken->token != token) return Error{ENOENT, name + kDeletedAlready};
+  return taken;
+}
+
+Result<VolumeSnapshot> await_snapshot(client::DirectLink& servers, const std::string& name) {
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
     const auto reply = servers.ask(ListSnapshots{root_at(servers)});
     AHEAD_TRY(reply);
     const std::vector<VolumeSnapshot> all = reply->snapshots.value_or(SnapshotReport{}).snapshots;
-    const auto own = std::ranges::find(all, token, &VolumeSnapshot::token);
-    if (own == all.end()) return Error{ENOENT, name + " was taken, but has been deleted already"};
+    const auto own = std::ranges::find(all, name, &VolumeSnapshot::name);
+    if (own == all.end()) return Error{ENOENT, name + kDeletedAlready};
     if (own->is_published) return *own;
   }
 }
@@ -202,6 +263,7 @@ std::vector<Command> snapshot_commands() {
         volume,
         {"NAME", "Its name"},
         {"--keep-for TIME", "Delete it after this long, such as 30d"},
+        {"--recursive", "Also of every volume below it, all at one moment"},
         patience},
        create},
       {"snapshot list",

@@ -10,6 +10,8 @@ Result<VolumeSnapshot> find_snapshot(client::DirectLink& servers, const std::str
 // Returns once it can be read. With a `lifetime`, the servers delete it after that long.
 Result<VolumeSnapshot> take_snapshot(client::DirectLink& servers, const std::string& name,
                                      Time lifetime);
+// For one that has been taken: waits until it can be read.
+Result<VolumeSnapshot> await_snapshot(client::DirectLink& servers, const std::string& name);
 
 // As in "2027-01-05T13:00:00Z".
 std::string format_moment(Time time);
