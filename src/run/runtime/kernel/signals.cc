@@ -167,7 +167,7 @@ void set_program_mask(uint64_t wanted) {
   Thread& me = thread();
   // Or a fault would end the process before the runtime could allow its core file.
   const uint64_t needed = (process().limits.core.rlim_cur > 0 ? kFaults : 0) |
-                          (program().shares_memory ? bit_of(SIGSEGV) : 0);
+                          (program().shares_memory ? kMemoryFaults : 0);
   me.hidden_faults = wanted & needed;
   program_mask() = real_mask(wanted) & ~me.hidden_faults;
   note_signal_mask(me, program_mask());
