@@ -17,13 +17,8 @@ from test_ended_jobs import has_no_batches
 def test_a_look_every_few_seconds_does_not_roll_back_an_upload_over_a_narrow_link(lab, is_listed):
     """P5: a wrong guess undoes nothing else. The known issues excuse only a colleague who polls "without a pause".
 
-    A job copies 7 MB from local disk over 4 Mbit/s, and a colleague runs `ls` in that folder every 3 s. The job is rolled back
-    again and again, and sends its bytes three or four times. Six such jobs of 4 MB, with an `ls` every 10 s, had sent 141 MB
-    and saved 2 MB after 280 s, where 48 s would do.
-
-    A batch is late if anybody has looked since it was made, and a try takes as long as its upload, not a round trip. So
-    kTriesWhileLate (run/supervisor/batches/dates.cc) always runs out, each try sends all the content again, and the pause of 16
-    round trips in stop_dating() is over before the next batch has gone."""
+    A job copies 7 MB from local disk over 4 Mbit/s, and a colleague runs `ls` in that folder every 3 s. `cp` has seen the time of its
+    new file, which is restamped if the colleague looks while the first batch is on its way. So the job goes back once."""
     colleague = lab.client("colleague")
     me = lab.client("me", rtt="80ms", mbit=4)
     time.sleep(1)
@@ -37,6 +32,18 @@ def test_a_look_every_few_seconds_does_not_roll_back_an_upload_over_a_narrow_lin
             if is_listed:
                 os.listdir(colleague.mount)
         assert job.finish(timeout=5).stats["rollbacks"] == 0, f"{me.wire_bytes()[0]} bytes sent, with a look every {pause} s"
+
+
+@pytest.mark.lab(leases=True)
+def test_an_upload_over_a_narrow_link_gets_through_while_a_colleague_keeps_looking(lab):
+    """P5. It goes back once, and then guesses neither times nor dates until its backlog has gone."""
+    colleague, me = lab.client("colleague"), lab.client("me", rtt="80ms", mbit=4)
+    local("head -c 4000000 /dev/urandom >result", lab.scratch)
+    job = me.start(f"cp {lab.scratch}/result result")
+    while not ends_within(job, 0.3):
+        colleague.plain("ls -l")
+    assert job.finish().stats["rollbacks"] <= 1
+    assert (colleague.mount / "result").read_bytes() == (lab.scratch / "result").read_bytes()
 
 
 @pytest.mark.known_bug("known22", controls=["control"])

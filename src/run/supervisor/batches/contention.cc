@@ -18,6 +18,13 @@ void Contention::note_failure(Key key, Time now, Time round_trip) {
       std::max(now, fact.contended_until) + (is_contended ? 8 * period : period);
 }
 
+void Contention::keep_contended(Key key, Time now) {
+  Fact& fact = facts_[key];
+  if (fact.contended_until == 0) job().contended.add(key);
+  fact.contended_until = std::max(fact.contended_until, now + kSecond);
+  fact.remembered_until = std::max(fact.remembered_until, fact.contended_until);
+}
+
 void Contention::note_pass(Key key) {
   const auto fact = facts_.find(key);
   if (fact != facts_.end() && fact->second.contended_until == 0) facts_.erase(fact);

@@ -17,6 +17,8 @@ class Contention {
   static constexpr int kFailuresInARow = 3;
 
   void note_failure(Key key, Time now, Time round_trip);
+  // It is contended for a moment longer, however few of its guesses have failed.
+  void keep_contended(Key key, Time now);
   void note_pass(Key key);
   void note_pass(const BatchRange& batch);
   // After a while a contended fact is guessed once more.

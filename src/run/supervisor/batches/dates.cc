@@ -16,6 +16,16 @@ constexpr Time kLongestTooEarly = 5 * kSecond;
 // A longer gap between two tries was an outage, during which nobody refused anything.
 constexpr Time kLongestTry = 250 * kMillisecond;
 constexpr int kMostDoublings = 5;
+// Behind a backlog on a narrow link a try takes as long as its upload, so anybody's look makes it
+// late, and each new try sends all the content again. One such try may have been an outage.
+constexpr uint64_t kBacklogBytes = 256 * kKiB;
+constexpr int kLongTriesWhileLate = 2;
+constexpr Time kShortestPause = 2 * kSecond;
+
+bool has_backlog() {
+  const JobLock lock;
+  return job().journal.bytes() >= kBacklogBytes;
+}
 
 bool has_running_or_killed_processes() REQUIRES_JOB_LOCK {
   if (job().first_process && job().first_process->state == Process::State::running) return true;
@@ -145,14 +155,15 @@ bool Dates::may_go_without(Position first_late, Remedy& remedy) {
 
 // The steps that no further date is likely to get through.
 std::vector<JournalStep> Dates::find_hopeless(const Verdict& verdict,
-                                              const std::vector<JournalStep>& steps, Time now) {
+                                              const std::vector<JournalStep>& steps, Time now,
+                                              bool is_link_narrow) {
   std::unordered_set<const Process*> late;
   std::vector<JournalStep> hopeless;
   for (const Conflict& conflict : verdict.conflicts) {
     if (conflict.error == Conflict::kTooEarly) continue;
     const JournalStep& step = steps[conflict.step];
-    if ((times_late_[step.process] += late.insert(step.process).second) >= kTriesWhileLate)
-      hopeless.push_back(step);
+    const int tries = times_late_[step.process] += late.insert(step.process).second;
+    if (tries >= kTriesWhileLate || is_link_narrow) hopeless.push_back(step);
   }
   return late.empty() && has_been_too_early_for_long(verdict, now) ? steps : hopeless;
 }
@@ -168,14 +179,27 @@ bool Dates::has_been_too_early_for_long(const Verdict& verdict, Time now) {
 void Dates::stop_dating(Time now, Time round_trip) {
   if (now < paused_until_) return;
   paused_until_ =
-      now + (std::max(2 * kSecond, 16 * round_trip) << std::min(pauses_++, kMostDoublings));
-  const JobLock lock;
+      now + (std::max(kShortestPause, 16 * round_trip) << std::min(pauses_++, kMostDoublings));
   job().looks.dates_batches = false;
   job().looks.undated_through = UINT64_MAX;
 }
 
-void Dates::cool(Time now) {
+bool Dates::was_long_upload(Time sent_at, Time now) {
+  return now - sent_at > kLongTry && has_backlog();
+}
+
+void Dates::note_narrow_link(Time now, Time round_trip) {
+  is_link_narrow_ = true;
+  stop_dating(now, round_trip);
+}
+
+void Dates::cool(Time now, bool awaits_long_try) {
   Looks& looks = job().looks;
+  if (is_link_narrow_ || long_late_tries_ > 0) {
+    const bool is_behind = awaits_long_try || has_backlog();
+    if (is_behind && is_link_narrow_) paused_until_ = std::max(paused_until_, now + kShortestPause);
+    if (!is_behind && now >= paused_until_) is_link_narrow_ = false, long_late_tries_ = 0;
+  }
   if (looks.dates_batches || now < paused_until_) return;
   const JobLock lock;
   if (looks.sequencer_clock.earliest(now).epoch == 0) return;
@@ -185,7 +209,7 @@ void Dates::cool(Time now) {
 }
 
 Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<JournalStep>& steps,
-                                 Time round_trip) {
+                                 Time sent_at, Time round_trip) {
   for (const Conflict& conflict : verdict.conflicts) {
     if (conflict.step >= steps.size())
       abandon_job("the server objects to a step that was not sent");
@@ -195,14 +219,22 @@ Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<Journ
     return remedy;
 
   const Time now = read_clock();
-  if (const auto hopeless = find_hopeless(verdict, steps, now); !hopeless.empty()) {
-    stop_dating(now, round_trip);
+  const bool is_link_narrow = verdict.conflicts.front().error != Conflict::kTooEarly &&
+                              was_long_upload(sent_at, now) &&
+                              ++long_late_tries_ >= kLongTriesWhileLate;
+  is_link_narrow_ |= is_link_narrow;
+  if (const auto hopeless = find_hopeless(verdict, steps, now, is_link_narrow); !hopeless.empty()) {
+    {
+      const JobLock lock;
+      stop_dating(now, round_trip);
+    }
     for (const JournalStep& step : hopeless) {
       if (!step.change || !step.change->is_undated) remedy.blame.wrong.push_back(step);
     }
     remedy.goes_unguarded = verdict.was_overtaken() && remedy.blame.wrong.empty();
     remedy.blame.causes.push_back(
-        {name_of(hopeless.front(), steps), "is being watched without a pause"});
+        {name_of(hopeless.front(), steps), is_link_narrow ? "was looked at during a long upload"
+                                                          : "is being watched without a pause"});
   }
 
   LookRepeater repeater;

@@ -68,19 +68,27 @@ class Dates {
   // Steps beyond this position have been followed by no look, and never will be.
   static Position last_to_need_date();
 
-  // `steps` are those of the oldest batch, as they were sent.
-  Remedy find_remedy(const Verdict& verdict, const std::vector<JournalStep>& steps,
+  // `steps` are those of the oldest batch, as they were sent at `sent_at`.
+  Remedy find_remedy(const Verdict& verdict, const std::vector<JournalStep>& steps, Time sent_at,
                      Time round_trip);
   void note_pass() { times_late_.clear(), too_early_ = {}; }
   // Goes back to dating batches, if it is time to try again.
-  void cool(Time now);
+  void cool(Time now, bool awaits_long_try);
+
+  static constexpr Time kLongTry = 500 * kMillisecond;
+  // Whether a batch that has just failed had been on its way for long, with a backlog behind it.
+  static bool was_long_upload(Time sent_at, Time now);
+  // Until that backlog has gone, no date and no time of a change will be true on arrival.
+  void note_narrow_link(Time now, Time round_trip) REQUIRES_JOB_LOCK;
+  bool is_link_narrow() const { return is_link_narrow_; }
 
  private:
   static bool may_go_without(Position first_late, Remedy& remedy);
   std::vector<JournalStep> find_hopeless(const Verdict& verdict,
-                                         const std::vector<JournalStep>& steps, Time now);
+                                         const std::vector<JournalStep>& steps, Time now,
+                                         bool is_link_narrow);
   bool has_been_too_early_for_long(const Verdict& verdict, Time now);
-  void stop_dating(Time now, Time round_trip);
+  void stop_dating(Time now, Time round_trip) REQUIRES_JOB_LOCK;
 
   // Since the last pass. Each process has its own tries, or one that is watched would use up those
   // of its siblings.
@@ -90,6 +98,8 @@ class Dates {
     Date clock;
     Time last = 0, total = 0;
   } too_early_;
+  int long_late_tries_ = 0;  // since the job last had no backlog
+  bool is_link_narrow_ = false;
   int pauses_ = 0;
   Time paused_until_ = 0;
 };

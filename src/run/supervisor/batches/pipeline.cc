@@ -194,9 +194,10 @@ bool Pipeline::may_overtake_temporaries(Pending& batch, const std::vector<Journa
 }
 
 void Pipeline::cool(Time now) {
+  dates_.cool(now, is_waiting_since(now - Dates::kLongTry));
+  if (dates_.is_link_narrow()) contention_.keep_contended(key_of_own_times(), now);
   contention_.cool(now);
   warnings_.cool(now);
-  dates_.cool(now);
   parts_.redo.trim();
   parts_.redo.measure_room();
 }
@@ -424,9 +425,14 @@ void Pipeline::confirm(Pending& batch) {
 void Pipeline::undo_failed_batch(const Pending& batch) {
   const Time start = read_clock();
   const std::vector<JournalStep> steps = without_repeats(steps_in(batch.range), batch.spoiled);
+  const bool was_long_upload = Dates::was_long_upload(batch.flight.sent, start);
   const JobLock lock;
   const BatchRange unconfirmed = close_unconfirmed();
   Blame blame = find_blame(batch.verdict, steps, batch.spoiled, steps_in(unconfirmed));
+  if (was_long_upload && std::ranges::count(blame.stale_facts, key_of_own_times()) > 0) {
+    dates_.note_narrow_link(start, round_trip_);
+    contention_.keep_contended(key_of_own_times(), start);
+  }
   for (const Key fact : blame.stale_facts) {
     warnings_.give_way(fact, start);
     contention_.note_failure(fact, start, round_trip_);
@@ -443,8 +449,9 @@ void Pipeline::undo_failed_batch(const Pending& batch) {
 void Pipeline::redate_late_batch(const Pending& batch) {
   const Time start = read_clock();
   parts_.account.late_batches++;
-  Dates::Remedy remedy = dates_.find_remedy(
-      batch.verdict, without_repeats(steps_in(batch.range), batch.spoiled), round_trip_);
+  Dates::Remedy remedy =
+      dates_.find_remedy(batch.verdict, without_repeats(steps_in(batch.range), batch.spoiled),
+                         batch.flight.sent, round_trip_);
   const JobLock lock;
   const BatchRange unconfirmed = close_unconfirmed();
   // What a command has done before Ctrl-C is saved, unless it would overwrite a later change.
@@ -459,6 +466,7 @@ void Pipeline::redate_late_batch(const Pending& batch) {
     if (!has_dead)
       survivor.alive_at = survivor.dated_through == UINT64_MAX ? std::nullopt : batch.verdict.clock;
   }
+  if (dates_.is_link_narrow()) contention_.keep_contended(key_of_own_times(), start);
   if (remedy.goes_unguarded) pending_.front().alive_at.reset();
   if (remedy.blame.wrong.empty()) return unsend();
   parts_.account.wrong_guesses += remedy.blame.wrong.size();

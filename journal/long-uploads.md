@@ -1,0 +1,30 @@
+# A long upload while a colleague looks
+
+Bug: stress6
+
+**The problem.** `cp` of 7 MB over 4 Mbit/s takes 15 s. While a colleague ran `ls` in that folder, it was rolled back again and again, and sent its bytes each time.
+
+**The wrong guess.** From reading, we blamed the dates: a batch is late if anybody has looked since it was made, and a try takes as long as its upload. So we stopped dating after two long late tries. That changed nothing:
+4 rollbacks in 52 and 59 s. `--explain` then showed that hardly any batch was late. `cp` calls `fstat` on its new file, and so has seen its time. The creation arrives seconds later, with the first megabyte, and is restamped since the colleague has listed
+the folder. So the guess is wrong. The second try waits behind the first one's bytes, and is later still. Only after three failures in a row did the job stop guessing its own times.
+
+| Option | Outcome |
+|---|---|
+| Stop dating after a long late try | Tried alone: no gain, as above |
+| Close the batch before a large write, so that the creation travels alone | Not built. It helps only a copy's first file, and a boundary costs a build checkpoints |
+| Keep a failed batch's content on the server, so that a try takes a round trip | Not built. It needs a change of the protocol, and a limit on what a server keeps |
+| Let a writer run ahead only by what the link has carried in a round trip | Not built. It would avoid the first rollback too, but every job would start slowly |
+| After the first such failure, guess neither times nor dates until the backlog has gone | Chosen |
+
+A failure counts if its batch was on its way for over 0.5 s with 256 KiB or more unconfirmed. A restamp counts at once, since it has cost a rollback already. A late date counts the second time, since the first may have been an outage, after which a new date costs nothing.
+Our first version took the moment after the rollback, when the journal is empty, for the end of the backlog. It now needs 2 s with no backlog and no batch long unanswered.
+
+One run each, at 80 ms, on a busy machine:
+
+| The colleague runs | Before: seconds, rollbacks, MB sent | After |
+|---|---|---|
+| `ls` each second | 38, 4, 17.5 | 21, 1, 8.6 |
+| `ls` each 0.3 s | 48, 4, 22.5 | 27, 1, 12.0 |
+| `ls -l` each 0.3 s | 113, 7, 52.8 | 20, 1, 8.1 |
+
+**What is left.** The first rollback. The time that `cp` saw was a guess, and it was wrong.
