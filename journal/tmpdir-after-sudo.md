@@ -38,3 +38,15 @@ The supervisor first follows the link itself, and opens the folder if that leave
 - A `sudo` that a tracer starts meets the gate, and gets `EACCES` there unless the daemon is root's or something has opened the folder.
 
 Opening exchanges `job` and `hidden`, and with the folder ajar the two links would then lead to each other for a moment. So `way` first goes by the supervisor's descriptor.
+
+## Since: never ajar
+
+Leaving the folder ajar showed `sudo` the hidden path through `realpath` and `pwd -P`, and it inferred a visit from a link's access time, which a read-only mount does not move. Both were wrong answers, in a state that served one rare case.
+
+| For a set-user-id program | Outcome |
+|---|---|
+| Keep it ajar, and hide the path | The kernel resolves the link, so nothing can hide it from a program outside the job |
+| Open the folder for good | Exact, but one `sudo` makes every later build of that shell 2.9 times slower, as above |
+| Leave it guarded, unless the program starts there, inherits a file there or has the path in its arguments | Chosen. Any other way there gives `EACCES`, unless the daemon is root's |
+
+The last refuses `sudo sh script` with the path inside the script. It spares `sudo make install`, since libc removes `$TMPDIR`. It deleted the latch, the second link and the check for `noatime`, about 130 lines.

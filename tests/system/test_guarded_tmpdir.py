@@ -155,6 +155,20 @@ def await_unconfirmed_flag(lab, client):
         client.link("--cut-down"), client.link("--rtt", "0ms")
 
 
+@pytest.mark.known_bug("gate2")
+def test_root_finds_no_flag_before_its_file_by_the_hidden_path(lab, parent):
+    """P1."""
+    client = lab.client("client")
+    client.run("ls -l")
+    job = client.start(f"echo $TMPDIR; read; : >guess; echo result >$TMPDIR/data; : >{FLAG}; read", stdin=subprocess.PIPE,
+                       env={"TMPDIR": str(parent)})
+    place = Path(job.read_line().strip()).parents[1]
+    client.link("--cut-down"), job.tell(), await_unconfirmed_flag(lab, client)
+    found = os.listdir(place / "hidden/tmp")
+    client.link("--heal"), job.tell(), job.finish()
+    assert found == ["data"]
+
+
 def kill_after(lab, client, parent, victims, arrives):
     """Runs WORK and raises a flag that is never confirmed, and kills. Gives the job's $TMPDIR."""
     client.run("echo only copy >x; chmod 444 x; ls -l; cat x")
