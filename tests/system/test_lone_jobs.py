@@ -17,8 +17,8 @@ from test_ended_jobs import has_no_batches
 def test_a_look_every_few_seconds_does_not_roll_back_an_upload_over_a_narrow_link(lab, is_listed):
     """P5: a wrong guess undoes nothing else. The known issues excuse only a colleague who polls "without a pause".
 
-    A job copies 7 MB from local disk over 4 Mbit/s, and a colleague runs `ls` in that folder every 3 s. `cp` has seen the time of its
-    new file, which is restamped if the colleague looks while the first batch is on its way. So the job goes back once."""
+    A job copies 7 MB from local disk over 4 Mbit/s, and a colleague runs `ls` in that folder every 3 s. `cp` has seen the
+    time of its new file, which is restamped if the colleague looks while the first batch is on its way. So it goes back once."""
     colleague = lab.client("colleague")
     me = lab.client("me", rtt="80ms", mbit=4)
     time.sleep(1)
