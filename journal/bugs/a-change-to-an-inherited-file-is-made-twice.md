@@ -1,6 +1,6 @@
 # A change to an inherited file is made twice
 
-Bug: audit3, twice1 (open)
+Bug: audit3, twice1
 Found by: a tester of the core
 
 **How it showed.** A job wrote to a file that it had inherited, or truncated it. That was saved, and the daemon was killed before it had heard so. A colleague saw the change and wrote to the file.
@@ -32,3 +32,5 @@ Otherwise the call gave `EIO`, or the job ended. Each case of the test then pass
 - `EIO` is not enough for a write at the offset. With `2<>data`, Python's traceback went over the colleague's bytes. The job must end there.
 - From reading: jobs that share a log cannot tell each other's failed writes from a colleague's, so one may end needlessly.
 - From reading: a colleague can still save between the look and the second try, and the rest of a long write that was cut short starts with no note. Only the servers know what the dead mount's stream had applied.
+
+**Since then** the job infers nothing, and [one rule](../never-guess-a-dead-mount.md) has ended what was left of this.

@@ -19,3 +19,5 @@ so to serve those a second listener would have to pass connections on, and the s
 **Test.** `test_a_job_reaches_its_own_socket_on_the_share_after_a_restart`, and `test_a_later_program_reaches_a_jobs_sockets_after_two_restarts`, whose case on the mount is an expected failure.
 
 **Wrong guesses.** That such sockets should be bound in a local folder. Programs on the mount would then never reach them.
+
+**Since then** the job infers nothing, and [one rule](../never-guess-a-dead-mount.md) has ended what was left of this.

@@ -20,3 +20,5 @@ An `fremovexattr`, or an `fsetxattr` with `XATTR_CREATE`, cannot succeed by its 
 
 **Test.** `tests/system/test_lone_changes_at_a_restart.py`, and those of `fallocate` and attributes in `test_changes_made_again_after_a_restart.py`.
 The fix for output has none. It takes a write that a stopping daemon refuses, and a paused daemon or a cut link did not bring that about.
+
+**Since then** the job infers nothing, and [one rule](../never-guess-a-dead-mount.md) has ended what was left of this.

@@ -1,6 +1,6 @@
 # A restart fails the setting of a mapped file's time
 
-Bug: audit5 (open)
+Bug: audit5
 Found by: a tester of the core
 
 **How it showed.** A job called `futimens` on a file that it had mapped. It got `ECONNABORTED` when the daemon was killed, and `EIO` when it was stopped.
@@ -13,3 +13,5 @@ Found by: a tester of the core
 **Test.** `test_a_new_time_for_a_mapped_file_outlasts_a_restart`.
 
 **Wrong guesses.** None.
+
+**Since then** the job infers nothing, and [one rule](../never-guess-a-dead-mount.md) has ended what was left of this.

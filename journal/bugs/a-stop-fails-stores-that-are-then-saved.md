@@ -1,6 +1,6 @@
 # A stop of the daemon fails stores that are then saved
 
-Bug: audit4 (open)
+Bug: audit4
 Found by: a tester of the core
 
 **How it showed.** The daemon was stopped while a lone job was saving stores to a mapping. `msync` gave `EIO`, and an `unlink`, a `munmap` or an exit ended the job with 125.
@@ -13,3 +13,5 @@ The file had the stores afterwards. It shows each time on a cut link, and now an
 **Test.** `test_stores_that_are_on_their_way_outlast_a_stop`.
 
 **Wrong guesses.** None.
+
+**Since then** the job infers nothing, and [one rule](../never-guess-a-dead-mount.md) has ended what was left of this.

@@ -1,6 +1,6 @@
 # A write to a mapped file is made twice
 
-Bug: audit2 (open for stores)
+Bug: audit2
 Found by: a tester of the core
 
 **How it showed.** A job wrote to a file that it had mapped. The write was saved, and the daemon was killed before it had heard so. A colleague read the write and saved an answer in its place.
@@ -21,3 +21,5 @@ A store is still made again if a colleague has put back the very bytes that it r
 
 Two ways for the store were thought through, and not built. The job could end if the file has changed since the page was sent. But the mount's own earlier batch, the spool and another mapper's move change it too,
 so jobs would end with no colleague about. Or the record could name each page's batch, and the servers say whether they have applied it. That would be exact, but a job may fence only its own former stream.
+
+**Since then** the job infers nothing, and [one rule](../never-guess-a-dead-mount.md) has ended what was left of this.

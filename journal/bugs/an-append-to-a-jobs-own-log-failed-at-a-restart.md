@@ -10,3 +10,5 @@ Found by: a tester of the clients in daily use
 **Fix.** None yet: it is open.
 
 **Test.** `test_an_append_by_name_outlasts_a_restart`.
+
+**Since then** the job infers nothing, and [one rule](../never-guess-a-dead-mount.md) has ended what was left of this.

@@ -23,3 +23,5 @@ The daemon saved the pages before it answered an `OPEN` that would drop them. Th
 as the look-up's answer changes the file's attributes. So, from reading, a `stat` can do it too. The pages would have to be saved before each such answer, and stores made meanwhile would still be lost.
 
 **Test.** `test_no_rename_follows_the_loss_of_stores_that_an_open_was_dropping`, for remap1. It showed the loss in 40 runs of 40.
+
+**Since then** the job infers nothing, and [one rule](../never-guess-a-dead-mount.md) has ended what was left of this.

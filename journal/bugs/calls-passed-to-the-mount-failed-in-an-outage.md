@@ -10,3 +10,5 @@ Found by: a tester of the clients in daily use
 **Fix.** None yet: it is open.
 
 **Test.** `test_a_call_waits_for_the_daemon_and_the_servers`.
+
+**Since then** the job infers nothing, and [one rule](../never-guess-a-dead-mount.md) has ended what was left of this.

@@ -11,3 +11,5 @@ A file that the job had opened itself was not affected.
 **Fix.** None yet: it is open.
 
 **Test.** `test_inherited_attributes_at_a_restart.py`.
+
+**Since then** the job infers nothing, and [one rule](../never-guess-a-dead-mount.md) has ended what was left of this.

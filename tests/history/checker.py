@@ -63,10 +63,17 @@ class TrialCheck:
         return (self.locks_on_the_share(run)
                 and sum(fault["end"] - fault["begin"] for fault in silences) > LOCK_LEASE - 2)  # An idle client pings every 2 s.
 
+    def lost_its_mapping(self, run):
+        """It stores to mappings of the share, and has said that this is why it, or that process, was ended."""
+        stored = {name for actor in run["actors"] for verb, name, _ in actor["steps"] if verb in WRITES}
+        return (any("mapped" in self.things[name] and self.things[name]["place"] != "local" for name in stored)
+                and "stores to a mapped file may have gone" in run["errors"])
+
     def died_with_its_daemon(self, run):
-        """A job outlasts that (P186), unless it had yet to begin, holds locks, or is of an earlier release."""
+        """A job outlasts that (P186), unless it had yet to begin, holds locks or a writable mapping, or is of an earlier release."""
         return (any(fault["fatal"] for fault in self.faults_during(run["started"], run["ended"], run["client"]))
-                and (run["mode"] == "plain" or not run.get("prepared") or run.get("outdated") or self.locks_on_the_share(run)))
+                and (run["mode"] == "plain" or not run.get("prepared") or run.get("outdated") or self.locks_on_the_share(run)
+                     or self.lost_its_mapping(run)))
 
     def is_excused(self, run):
         """It was killed, it lost a lock or its mount, or its user was revoked."""

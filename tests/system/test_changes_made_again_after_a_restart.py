@@ -1,18 +1,20 @@
-"""P19, P186: a job's change is saved once, though its daemon dies before it has heard the verdict."""
+"""P19, P186: no change is made twice, though the daemon dies before its verdict. One through the mount ends its job."""
 import os
+import signal
 import subprocess
 
 import pytest
 from harness import BIN, eventually
-from harness.stale import await_rest
-from restart_rig import pausing_python
+from harness.stale import await_rest, proc_file, processes, supervisor_of
+from restart_rig import IN_DOUBT, LOST_STORES, assert_ended_for, pausing_python
 from test_ended_jobs import has_no_batches
 
 OPENED = "file = os.open('data', os.O_RDWR)"
 MAPPED = OPENED + "; pages = mmap.mmap(file, 0); pages[0]"
 MAPPED_TO_READ = OPENED + "; pages = mmap.mmap(file, 0, prot=mmap.PROT_READ); pages[0]"
 WRITE = "os.pwrite(file, b'asked', 0)"
-PUNCH_HOLE, ZERO_RANGE = 0x03, 0x10
+PUNCH_HOLE = 0x03
+NANOSLEEP = 35  # in which a job waits to hear how its daemon has ended
 
 
 def fallocate(mode, offset, length):
@@ -51,9 +53,13 @@ def assert_answer_stays(lab, prelude, change, answer, redirection=""):
     office, data, job = start_before(lab, prelude, change, redirection)
     lose_verdict(office, data, job, lambda: overwrite(data, answer))
     assert data.read_bytes() == answer
+    if prelude == OPENED:
+        assert job.status == 0, job.errors
+    else:  # The reason may be for the very file that is in doubt.
+        assert job.status == 125, job.errors
+        assert redirection.startswith("2") or IN_DOUBT in job.errors or LOST_STORES in job.errors
 
 
-@pytest.mark.known_bug("audit2", controls=["pwrite", "write", "ftruncate", "control"], race=True)
 @pytest.mark.parametrize("prelude, change, answer", [
     pytest.param(MAPPED_TO_READ, WRITE, b"reply", id="pwrite"),
     pytest.param(MAPPED_TO_READ, "os.write(file, b'asked')", b"quiet", id="write"),
@@ -87,66 +93,63 @@ def test_an_inherited_file_that_a_colleague_has_closed_to_others_is_not_opened_a
     assert data.stat().st_mode & 0o777 == 0o600
 
 
-@pytest.mark.parametrize("prelude, redirection", [
-    pytest.param(MAPPED_TO_READ, "", id="mapped"),
-    pytest.param("file = 3", "3<>data", id="inherited"),
-    pytest.param("file = 2", "2<>data", id="output")])
-@pytest.mark.parametrize("change, content", [
-    pytest.param("assert os.write(file, b'ask') == 3", b"ask!t", id="write"),
-    pytest.param("os.ftruncate(file, 2)", b"!u", id="ftruncate")])
-def test_a_change_succeeds_if_the_file_shows_that_it_was_saved(lab, prelude, redirection, change, content):
-    office, data, job = start_before(lab, prelude, f"{change}; os.write(file, b'!')", redirection)
-    assert lose_verdict(office, data, job).status == 0, job.errors
-    assert data.read_bytes() == content
+@pytest.mark.parametrize("descriptor", [2, 3])
+def test_nor_does_one_that_was_cut_back_to_where_the_write_began(lab, descriptor):
+    first, second = (f"os.write({descriptor}, b'{text}')" for text in ("first ", "asked"))
+    office, data, job = start_before(lab, first, second, f"{descriptor}>data")
+    assert lose_verdict(office, data, job, lambda: os.truncate(data, 6)).status == 125
+    assert data.read_bytes() == b"first "
 
 
 @pytest.mark.parametrize("prelude, redirection", [
     pytest.param(MAPPED_TO_READ, "", id="mapped"),
     pytest.param("file = 3", "3<>data", id="inherited")])
-@pytest.mark.parametrize("mode, offset, length, content", [
-    pytest.param(0, 0, 7, b"quiet\0\0", id="grow"),
-    pytest.param(PUNCH_HOLE, 1, 2, b"q\0\0et", id="punch"),
-    pytest.param(ZERO_RANGE, 3, 4, b"qui\0\0\0\0", id="zero")])
-def test_a_saved_fallocate_succeeds(lab, prelude, redirection, mode, offset, length, content):
-    office, data, job = start_before(lab, prelude, fallocate(mode, offset, length), redirection)
-    assert lose_verdict(office, data, job).status == 0, job.errors
-    assert data.read_bytes() == content
-
-
 @pytest.mark.parametrize("mode, length", [pytest.param(0, 7, id="grow"), pytest.param(PUNCH_HOLE, 2, id="punch")])
-def test_a_fallocate_that_a_colleague_has_undone_fails(lab, mode, length):
-    office, data, job = start_before(lab, "file = 3", fallocate(mode, 0, length), "3<>data")
-    assert lose_verdict(office, data, job, lambda: data.write_bytes(b"reply")).status == 1
+def test_a_fallocate_that_a_colleague_has_undone_stays_undone(lab, prelude, redirection, mode, length):
+    office, data, job = start_before(lab, prelude, fallocate(mode, 0, length), redirection)
+    assert_ended_for(lose_verdict(office, data, job, lambda: data.write_bytes(b"reply")), IN_DOUBT)
     assert data.read_bytes() == b"reply"
 
 
-@pytest.mark.parametrize("answer, status", [(b"asked", 0), (b"reply", 1)])
-def test_an_attribute_of_an_inherited_file_is_set_once(lab, answer, status):
+def test_an_attribute_of_an_inherited_file_is_set_once(lab):
     office, data, job = start_before(lab, "", "os.setxattr(3, 'user.note', b'asked')", "3<>data")
-    assert lose_verdict(office, data, job, lambda: os.setxattr(data, "user.note", answer)).status == status, job.errors
-    assert os.getxattr(data, "user.note") == answer
+    assert_ended_for(lose_verdict(office, data, job, lambda: os.setxattr(data, "user.note", b"reply")), IN_DOUBT)
+    assert os.getxattr(data, "user.note") == b"reply"
 
 
 @pytest.mark.parametrize("ending", ["stop", "kill"])
-def test_a_long_write_to_an_inherited_file_is_finished_from_its_middle(lab, ending):
-    """As `tar c >archive` writes."""
+@pytest.mark.parametrize("redirection", ["3<>data", "3>data"], ids=["in place", "new"])
+def test_a_long_write_goes_on_from_its_middle_only_after_an_orderly_stop(lab, redirection, ending):
+    """As `dd conv=notrunc` and `tar c >archive` write."""
     content, source = os.urandom(12 << 20), lab.scratch / "source"
     source.write_bytes(content)
-    office, data, job = start_before(lab, f"content = open('{source}', 'rb').read()", "print(os.write(3, content))", "3>data")
-    office.link("--mbit", "20"), job.tell()
-    eventually(lambda: data.stat().st_size > 2 << 20)
-    office.link("--cut"), office.daemon(ending), office.link("--heal", "--mbit", "1000"), office.daemon("start")
-    assert int(job.finish().output) == len(content) and data.read_bytes() == content
+    office, data, job = start_before(lab, f"content = open('{source}', 'rb').read()", "print(os.write(3, content))", redirection,
+                                     b"o" * len(content))
+
+    def has_begun():
+        with open(data, "rb") as file:
+            return file.read(1 << 20) == content[:1 << 20]
+    office.link("--mbit", "20"), job.tell(), eventually(has_begun)
+    if ending == "kill":
+        office.link("--cut"), await_rest(job)
+    office.daemon(ending), office.link("--heal", "--mbit", "1000"), office.daemon("start")
+    if ending == "kill":
+        assert_ended_for(job.finish(None), IN_DOUBT)
+    else:
+        assert int(job.finish().output) == len(content) and data.read_bytes() == content
 
 
-@pytest.mark.known_bug("twice1", controls=["control"], race=True)
-@pytest.mark.parametrize("case", ["a colleague writes", "control"])
-def test_a_write_that_was_never_saved_outlasts_a_restart(lab, case):
-    """The colleague changes other bytes."""
-    office, data, job = start_before(lab, "", "os.pwrite(3, b'Q', 0)", "3<>data")
-    office.link("--cut"), job.tell(), await_rest(job), office.daemon("kill")
-    if case != "control":
-        overwrite(data, b"T", 4)
-    office.link("--heal"), office.daemon("start")
-    job.finish()
-    assert data.read_bytes() == (b"Quiet" if case == "control" else b"QuieT")
+@pytest.mark.parametrize("prelude, redirection", [
+    pytest.param(MAPPED_TO_READ, "", id="mapped"),
+    pytest.param("file = 3", "3<>data", id="inherited")])
+def test_a_write_that_was_never_sent_outlasts_a_restart(lab, prelude, redirection):
+    """The colleague changes other bytes. The supervisor is stopped, so the job has not heard that its daemon has gone."""
+    office, data, job = start_before(lab, prelude, "os.pwrite(file, b'Q', 0)", redirection)
+    os.kill(supervisor := supervisor_of(job), signal.SIGSTOP)
+    try:
+        office.daemon("kill"), job.tell(), overwrite(data, b"T", 4)
+        eventually(lambda: any(proc_file(pid, "syscall").startswith(f"{NANOSLEEP} ") for pid in processes(job)))
+    finally:
+        os.kill(supervisor, signal.SIGCONT)
+    office.daemon("start"), job.finish()
+    assert data.read_bytes() == b"QuieT"

@@ -59,7 +59,8 @@ def test_a_stopped_mapper_does_not_hold_up_its_job_after_a_restart(lab, ending):
     """P15, P186: the script that would continue it has no mapping."""
     office = lab.client("office")
     office.plain("echo data >file")
-    mapper = pausing_python(lab, 'pages = mmap.mmap(os.open("file", os.O_RDWR), 0)\nos.kill(os.getpid(), 19)')
+    mapper = pausing_python(lab, """pages = mmap.mmap(os.open("file", os.O_RDWR), 0, prot=mmap.PROT_READ)
+os.kill(os.getpid(), 19)""")
     job = start_ready(office, f"""({mapper}) &
         until grep -q '^State:.T' /proc/$!/status; do sleep 0.1; done
         echo ready; read; echo done >flag; sync flag; kill -CONT $!; wait""")
@@ -96,16 +97,6 @@ while not done[0]: time.sleep(0.01)
 os.unlink("{path}"), pause()"""))
     office.daemon("kill"), job.kill(), job.finish(None), office.daemon("start")
     assert centre.plain("head -c 9 target").output == "only copy"
-
-
-@pytest.mark.parametrize("case", ["a colleague writes", "control"])
-def test_a_job_with_a_writable_mapping_and_no_stores_outlasts_a_restart(lab, case):
-    """P186. A clean page that differs from the file may be stale, or have stores whose write-back has failed."""
-    office, centre = lab.client("office"), lab.client("centre")
-    centre.plain("printf old >file")
-    job = start_ready(office, pausing_python(lab, 'pages = mmap.mmap(os.open("file", os.O_RDWR), 0); pages[0], pause()'))
-    office.daemon("kill"), centre.plain(":" if case == "control" else "printf new 1<>file"), office.daemon("start")
-    assert go_on(job).status == 0, job.errors
 
 
 @pytest.mark.parametrize("patience", ["3s", "300s"], ids=["beyond patience", "control"])

@@ -1,7 +1,6 @@
 """What a job keeps from earlier: a folder's listing, and a socket that it has bound on the share."""
 import pytest
-from harness import PYTHON
-from restart_rig import pausing_python, restart_daemon, start_ready
+from restart_rig import LOST_SOCKET, assert_ended_for, pausing_python, restart_daemon, start_ready
 from test_mappings_in_outages import go_on
 
 
@@ -26,32 +25,23 @@ pause(), print(len(list(places_after(place))))"""), *flags)
     assert go_on(job).output == "0\n", job.errors
 
 
-@pytest.mark.parametrize("ending", ["stop", "kill", "control"])
-def test_a_job_reaches_its_own_socket_on_the_share_after_a_restart(lab, ending):
-    """P186. The kernel knows the listener by its inode on the dead mount."""
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+@pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_DGRAM"])
+def test_a_job_whose_socket_nobody_could_reach_any_more_is_ended(lab, kind, ending):
+    """P186. The kernel knows a bound socket by its inode on the dead mount. Here only the binder's child still has it."""
     office = lab.client("office")
-    job = start_ready(office, pausing_python(lab, """server = socket.socket(socket.AF_UNIX)
-server.bind("socket"), server.listen(), pause()
+    job = start_ready(office, pausing_python(lab, f"""server = socket.socket(socket.AF_UNIX, socket.{kind})
+server.bind("socket")
+if not os.fork(): time.sleep(600)
+server.close(), pause()"""))
+    office.daemon(ending), job.process.wait(60), office.daemon("start")
+    assert_ended_for(job.finish(None), LOST_SOCKET)
+
+
+def test_one_that_has_closed_its_socket_goes_on_and_binds_another(lab):
+    office = lab.client("office")
+    job = start_ready(office, pausing_python(lab, """with socket.socket(socket.AF_UNIX) as first: first.bind("socket")
+pause(), os.unlink("socket"), (server := socket.socket(socket.AF_UNIX)).bind("socket"), server.listen()
 socket.socket(socket.AF_UNIX).connect("socket")"""))
-    restart_daemon(office, ending)
+    restart_daemon(office, "kill")
     assert go_on(job).status == 0, job.errors
-
-
-LISTENERS = """server, datagrams = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-server.bind("draft"), server.listen(), os.chmod("draft", 0o600), os.rename("draft", "socket")
-datagrams.bind("datagrams"), pause()
-print(server.accept()[0].recv(9), datagrams.recv(9), datagrams.recv(9))"""
-CALLER = """import socket
-stream, datagrams = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-stream.connect("socket"), stream.send(b"1"), datagrams.sendto(b"2", "datagrams")
-datagrams.sendmsg([b"3"], [], 0, "datagrams")"""
-
-
-@pytest.mark.known_bug("keep8", controls=("a job",))
-@pytest.mark.parametrize("caller", ["run", "plain"], ids=["a job", "on the mount"])
-def test_a_later_program_reaches_a_jobs_sockets_after_two_restarts(lab, caller):
-    office = lab.client("office")
-    job = start_ready(office, pausing_python(lab, LISTENERS))
-    restart_daemon(office, "kill"), restart_daemon(office, "stop")
-    getattr(office, caller)(f"{PYTHON} -c '{CALLER}'")
-    assert go_on(job).output == "b'1' b'2' b'3'\n"

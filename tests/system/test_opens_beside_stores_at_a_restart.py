@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from harness import eventually
-from restart_rig import pausing_python, start_ready
+from restart_rig import LOST_STORES, assert_ended_for, pausing_python, start_ready
 
 STORED = 400 << 10
 MAPPER = f"""pages = mmap.mmap(os.open("draft", os.O_RDWR), 0)
@@ -41,15 +41,15 @@ class Mapper:
         return opener
 
     def finish_across(self, ending, opener):
-        """It is stopped, or it might count its pages before they go."""
+        """It is stopped, so only its supervisor can end it."""
         os.kill(self.pid, signal.SIGSTOP), self.office.link("--cut"), self.office.daemon(ending), opener.wait(30)
-        os.kill(self.pid, signal.SIGCONT), self.office.link("--heal", "--rtt", "0ms"), self.office.daemon("start")
+        self.office.link("--heal", "--rtt", "0ms"), self.office.daemon("start")
         return self.job.finish(None)
 
 
-@pytest.mark.known_bug("remap1", race=True)
 @pytest.mark.parametrize("ending", ["stop", "kill"])
 def test_no_rename_follows_the_loss_of_stores_that_an_open_was_dropping(lab, ending):
     mapper = Mapper(lab)
     mapper.store(0, STORED)
-    assert mapper.finish_across(ending, mapper.start_open()).status == 125 or mapper.count_saved("done") == STORED
+    assert_ended_for(mapper.finish_across(ending, mapper.start_open()), LOST_STORES)
+    assert os.listdir(mapper.share) == ["draft"]

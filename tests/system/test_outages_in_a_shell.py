@@ -74,7 +74,7 @@ def test_only_the_holder_of_a_lost_lock_ends(lab, outage, chaos):
     terminal = start_shell(office, "--chaos", chaos)
     terminal.type("echo kept >$TMPDIR/note\n", PROMPT)
     for _ in range(2):
-        terminal.type("flock file sh -c 'expr 6 \\* 7; sleep 600; echo late >file' &\n", "42\r\n")
+        terminal.type("flock file sh -c 'echo has $((6 * 7)); sleep 600; echo late >file' &\n", "has 42")
         office.link("--cut") if outage == "link" else office.daemon("kill")
         centre.plain("flock file sh -c 'echo next >file'")
         office.link("--heal") if outage == "link" else office.daemon("start")
@@ -90,7 +90,7 @@ def test_what_a_holder_has_written_under_a_lost_lock_is_never_saved(lab):
     office, centre, go = lab.client("office"), lab.client("centre"), lab.scratch / "go"
     os.mkfifo(go)
     terminal = start_shell(office)
-    terminal.type(f"(exec 3>>file; flock 3; expr 6 \\* 7; read <{go}; echo late >&3) &\n", "42\r\n")
+    terminal.type(f"(exec 3>>file; flock 3; echo has $((6 * 7)); read <{go}; echo late >&3) &\n", "has 42")
     with open(go, "w") as signal:
         office.link("--cut"), signal.write("\n")
     eventually(lambda: not has_no_batches(office))

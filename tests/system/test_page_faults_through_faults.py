@@ -5,7 +5,7 @@ import pytest
 from restart_rig import pausing_python, start_ready
 
 
-def finish_through_restart(lab, prelude, call, ending):
+def finish_through_restart(lab, prelude, call, ending, status=0):
     """The call is waiting for the servers when the daemon ends. For "control" it does not end."""
     office = lab.client("office")
     job = start_ready(office, pausing_python(lab, f"{prelude}\npause()\n{call}"))
@@ -15,10 +15,9 @@ def finish_through_restart(lab, prelude, call, ending):
     office.link("--heal")
     if ending != "control":
         office.daemon("start")
-    return job.finish()
+    return job.finish(status)
 
 
-@pytest.mark.known_bug("audit1", controls=["control"])
 @pytest.mark.parametrize("ending", ["stop", "control"])
 def test_a_jobs_page_fault_outlasts_a_restart(lab, ending):
     lab.client("centre").plain("head -c 32M /dev/urandom >data; printf A >>data")

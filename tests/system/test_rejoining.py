@@ -205,8 +205,8 @@ def test_a_shell_kills_only_the_holders_of_a_lost_lock(lab, earlier):
     """P16, P89, P186: homes lie in such a folder."""
     office = lab.client("office")
     terminal = start_shell(office)
-    terminal.type(f"sh -c 'exec 9>>other; {earlier}; expr 6 \\* 9; exec sleep 600' & idle=$!\n", "54\r\n")
-    terminal.type("flock file sh -c 'expr 6 \\* 7; sleep 600' &\n", "42\r\n")
+    terminal.type(f"sh -c 'exec 9>>other; {earlier}; echo has $((6 * 9)); exec sleep 600' & idle=$!\n", "has 54")
+    terminal.type("flock file sh -c 'echo has $((6 * 7)); sleep 600' &\n", "has 42")
     office.plain("flock -n other true")
     kill_and_restart(office)
     terminal.type("wait $!; echo status $?\n", "status 137")

@@ -1,5 +1,6 @@
-"""P186: a job's call on a file that it has mapped outlasts a restart."""
+"""P186: a job that is saving stores when its daemon ends is ended with 125. Its program is shown no error to act on."""
 import pytest
+from restart_rig import IN_DOUBT, LOST_STORES
 from test_page_faults_through_faults import finish_through_restart
 
 MAPPED = """
@@ -9,20 +10,11 @@ pages = mmap.mmap(file, 0)
 pages[0]"""
 
 
-@pytest.mark.known_bug("audit4", controls=["control"])
-@pytest.mark.parametrize("call, ending", [
-    pytest.param("pages.flush()", "stop", id="msync"),
-    pytest.param("os.unlink('other')", "stop", id="unlink"),
-    pytest.param("pages.flush()", "kill", id="control")])
-def test_stores_that_are_on_their_way_outlast_a_stop(lab, call, ending):
-    finish_through_restart(lab, MAPPED, f"pages[:] = b'new'\n{call}", ending)
-    assert (lab.client("centre").mount / "data").read_bytes() == b"new"
-
-
-@pytest.mark.known_bug("audit5", controls=["control"])
-@pytest.mark.parametrize("call, ending", [
-    pytest.param("os.utime(file)", "kill", id="kill"),
-    pytest.param("os.utime(file)", "stop", id="stop"),
-    pytest.param("os.utime('other')", "kill", id="control")])
-def test_a_new_time_for_a_mapped_file_outlasts_a_restart(lab, call, ending):
-    finish_through_restart(lab, MAPPED, call, ending)
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+@pytest.mark.parametrize("call", ["pages.flush()", "os.unlink('other')", "os.utime(file)", "ctypes.CDLL(None).syncfs(file)"],
+                         ids=["msync", "unlink", "utimensat", "syncfs"])
+def test_a_call_beside_unsaved_stores_never_returns(lab, call, ending):
+    steps = f"pages[:] = b'new'\ntry: {call}\nfinally: print('went on')"
+    job = finish_through_restart(lab, "import ctypes" + MAPPED, steps, ending, 125)
+    assert job.output == "" and (LOST_STORES in job.errors or IN_DOUBT in job.errors), job.errors
+    assert (lab.client("centre").mount / "other").exists()

@@ -1,19 +1,10 @@
 """A job that maps or copies within a file of the share while its daemon is restarted."""
-import os
-import shutil
-import signal
 import time
 
 import pytest
-from harness import eventually
-from harness.stale import supervisor_of
-from restart_rig import pausing_python, restart_daemon, start_ready
+from restart_rig import LOST_STORES, assert_ended_for, pausing_python, restart_daemon, start_ready
 
-MAPS = 'pages = mmap.mmap(file := os.open("file", os.O_RDWR), 0)\n'
-
-
-def overwrite(offset):
-    return f"printf theirs | dd of=file bs=6 seek={offset} oflag=seek_bytes conv=notrunc,fsync status=none"
+WRITABLE = "mmap.PROT_READ | mmap.PROT_WRITE"
 
 
 def catch_next_call(client, job, ending):
@@ -21,73 +12,39 @@ def catch_next_call(client, job, ending):
     client.daemon("resume") if ending == "control" else restart_daemon(client, ending)
 
 
-@pytest.mark.parametrize("case", ["during-the-move", "time-kept", "control"])
-def test_a_mapper_that_never_stored_undoes_no_save_of_a_colleague(lab, case):
-    """P10, P12: the job only reads. Whether it outlasts the restart is not judged here."""
-    office, centre, size = lab.client("office"), lab.client("centre"), 24 << 20
-    centre.plain(f"head -c {size - 6} /dev/urandom >file; printf before >>file")
-    job = start_ready(office, pausing_python(lab, MAPS + "pages[:], pause()"))
-    office.daemon("kill")
-    if case == "during-the-move":
-        shutil.rmtree(office.folder / "state/cache")
-        office.link("--mbit", "8")
-        fetched = office.wire_bytes()[1]
-        office.daemon("start")
-        deadline = time.monotonic() + 10
-        eventually(lambda: office.wire_bytes()[1] > fetched + 300_000 or time.monotonic() > deadline)
-        centre.plain(overwrite(size - 6))
-        office.link("--mbit", "1000")
-    else:
-        centre.plain(f"touch -r file time; {overwrite(size - 6)}" + "; touch -r time file" * (case == "time-kept"))
-        office.daemon("start")
-    job.tell(), job.finish(None)
-    office.plain("sync file")
-    assert centre.plain("tail -c 6 file").output == "theirs", f"status {job.status}"
+def start_mapper(lab, office, protection, text):
+    office.plain("printf before >file")
+    program = f'pages = mmap.mmap(os.open("file", os.O_RDWR), 0, prot={protection})\n{text}'
+    return start_ready(office, pausing_python(lab, program))
 
 
-@pytest.mark.parametrize("case", ["all-saved", "another-page", "control"])
-def test_a_mapper_outlasts_a_restart_during_which_a_colleague_writes(lab, case):
-    """P186: the job holds no lock, and has no unsaved store in the page that the colleague changes."""
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+@pytest.mark.parametrize("use", ["pages[:]", "pages.write(b'own')", "pages.write(b'own'), pages.flush()"],
+                         ids=["load", "store", "msync"])
+def test_a_writable_mapping_ends_its_job_and_undoes_no_save_of_a_colleague(lab, use, ending):
+    """P10, P12, P186. It does not wait for the next daemon to find that out."""
     office, centre = lab.client("office"), lab.client("centre")
-    centre.plain("truncate -s 12K file")
-    job = start_ready(office, pausing_python(lab, MAPS + 'pages[:3] = b"own"; pages[:]\n'
-                                             + "pages.flush()\n" * (case == "all-saved") + "pause()"))
-    office.daemon("kill")
-    if case != "control":
-        centre.plain(overwrite(8192))
-    office.daemon("start")
-    job.tell(), job.finish()
-    assert centre.plain("tr -d '\\0' <file").output == "own" + "theirs" * (case != "control")
+    job = start_mapper(lab, office, WRITABLE, f"{use}, pause()")
+    office.daemon(ending), job.process.wait(60)
+    centre.plain("touch -r file time; printf theirs 1<>file; touch -r time file"), office.daemon("start")
+    assert_ended_for(job.finish(None), LOST_STORES)
+    assert office.plain("sync file; cat file").output == centre.plain("cat file").output == "theirs"
 
 
-@pytest.mark.parametrize("ending", ["kill", "control"])
-def test_a_lone_mapper_outlasts_a_restart_while_it_unmaps(lab, ending):
-    """P186: nobody else uses the share."""
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+def test_a_read_only_mapping_moves_to_the_next_mount(lab, ending):
+    """P186. It makes no call meanwhile."""
+    office, centre = lab.client("office"), lab.client("centre")
+    job = start_mapper(lab, office, "mmap.PROT_READ", 'pages[:], print("ready", flush=True)\nwhile pages[:] != b"theirs": pass')
+    office.daemon(ending), centre.plain("printf theirs 1<>file"), office.daemon("start")
+    job.finish(timeout=60)
+
+
+def test_a_job_that_has_unmapped_its_file_outlasts_a_restart(lab):
     office = lab.client("office")
-    office.plain("truncate -s 4K file")
-    job = start_ready(office, pausing_python(lab, """os.ftruncate(file := os.open("file", os.O_RDWR), 8192)
-pages = mmap.mmap(file, 8192)
-pages[:3] = b"own"
-pause(), pages.close()"""))
-    catch_next_call(office, job, ending)
-    job.finish()
-    assert office.plain("head -c 3 file").output == "own"
-
-
-def test_a_job_that_moves_late_does_not_bring_back_what_another_has_overwritten(lab):
-    """P12: both had the same dead page."""
-    office = lab.client("office")
-    office.plain("truncate -s 40M file")
-    late = start_ready(office, pausing_python(lab, MAPS + 'pages[0], pause()'))
-    early = start_ready(office, pausing_python(lab, MAPS + "pages[0] = 65; pause(); pages[0] = 0; pages.flush()"))
-    supervisor = supervisor_of(late)
-    os.kill(supervisor, signal.SIGSTOP)
-    try:
-        restart_daemon(office, "kill"), early.tell(), early.finish()
-    finally:
-        os.kill(supervisor, signal.SIGCONT)
-    late.tell(), late.finish()
-    assert office.plain("head -c 1 file").output == "\0"
+    job = start_mapper(lab, office, WRITABLE, "pages.write(b'own'), pages.close(), pause(), os.rename('file', 'done')")
+    restart_daemon(office, "kill"), job.tell(), job.finish()
+    assert office.plain("cat done").output == "ownore"
 
 
 @pytest.mark.parametrize("ending", ["kill", "stop", "control"])

@@ -5,8 +5,7 @@ string(REGEX REPLACE "-f(no-)?sanitize[^ ]*" "" CMAKE_EXE_LINKER_FLAGS "${CMAKE_
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.S ../state/*.cc)
 list(FILTER sources EXCLUDE REGEX "/dependents\\.cc$") # The supervisor's alone; it allocates.
 file(GLOB rules CONFIGURE_DEPENDS ../../fs/*.cc)
-add_executable(ahead-runtime ${sources} ${rules} ../../wire/local/cache_view.cc
-    ../../wire/local/given_pages.cc)
+add_executable(ahead-runtime ${sources} ${rules} ../../wire/local/cache_view.cc)
 set(freestanding
     -g -fPIE -fvisibility=hidden -fno-stack-protector -fcf-protection=none -mgeneral-regs-only
     -fno-sanitize=all -U_FORTIFY_SOURCE -fmacro-prefix-map=${CMAKE_SOURCE_DIR}/=

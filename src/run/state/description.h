@@ -100,6 +100,7 @@ struct Description {
   bool has_kernel_lock = false;
   // Of a socket, pipe or FIFO that the kernel keeps: its peer can tell when the last holder closes.
   bool has_outside_peer = false;
+  bool is_bound_on_share = false;  // a socket, which nobody can reach once that mount has ended
   TcpSocket tcp;
   // Of a file that a process outside the job shares: see run/runtime/syscalls/hand_over.h.
   Position frozen_after = 0;  // its last use; not 0 while the supervisor has it to hand over

@@ -118,6 +118,7 @@ struct Settings {
   uint64_t max_checkpoints;  // likewise; 0 for any number
   Policies policies;
   bool patches_code;
+  bool is_shell;
   bool cannot_move_locks;  // see JobWelcome
   bool has_no_holds;       // likewise
   bool checks_invariants;  // the dear ones, under --chaos: see supervisor/undo/invariants.h
@@ -207,9 +208,9 @@ struct Job {
   struct {
     std::atomic<uint32_t> restarts;
     std::atomic<bool> is_away;
-    // It rises before `restarts`, and the job's mappings move to the new mount in between.
-    std::atomic<uint32_t> mounts;
-    std::atomic<bool> is_moving_mappings;
+    std::atomic<bool> is_in_outage;  // that, or some servers are known not to answer
+    // See run/state/mount_errors.h. Both count from 1, and the first is set first.
+    std::atomic<uint32_t> last_crashed_mount, ended_mounts;
     std::atomic<uint64_t> exit_ticket;  // 0 if it has no exit keeper
   } daemon;
   std::atomic<bool> has_exit_holds;  // see run/supervisor/dying_processes.h

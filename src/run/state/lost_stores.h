@@ -43,6 +43,10 @@ struct LostStores {
       if (loss.ino == file) untold -= std::exchange(loss.is_untold, false);
     }
   }
+  // For stores that may have gone with the daemon, by a process of that process group. The prompt
+  // of `ahead shell` and its other commands have not counted on them. So there the loss is only for
+  // the rest of that group and their children, each of which is killed if it destroys anything.
+  void add_for_ended_mount(Ino file, pid_t group) REQUIRES_JOB_LOCK;
   // Takes in the daemon's LostPages. Only those count that were lost while the job had the file
   // mapped, so this comes before a mapping begins or ends.
   void hear() REQUIRES_JOB_LOCK;
@@ -50,6 +54,7 @@ struct LostStores {
   std::atomic<Time> heard_through;
   std::atomic<uint32_t> count, untold;
   std::atomic<uint32_t> killed_mappers;  // whose stores are not yet known to be saved or lost
+  std::atomic<bool> has_marked_processes;
   Loss latest[64];
 };
 

@@ -118,7 +118,6 @@ struct Delivery {
   Description* kept_for = nullptr;  // or make it this one's `kernel_fd`
 
   Description* handed_over = nullptr;  // or hand this one over: see supervisor/hand_overs.h
-  bool is_bound_socket = false;        // or keep it among those
   uint64_t serial = 0;                 // given as it is sent
 };
 // Never blocks either, and uses a socket that wakes nobody, since this is done under the job's

@@ -23,6 +23,7 @@
 
 namespace ahead::run {
 
+enum class MountLoss : uint8_t;
 struct Description;
 struct Handoff;
 struct Output;
@@ -364,7 +365,8 @@ struct Process {
   // Which of the job's mounts it has mapped for writing: see runtime/mm/dead_mount.h.
   static constexpr uint32_t kNoMount = UINT32_MAX;
   std::atomic<uint32_t> mount_of_stores = kNoMount;
-  bool is_woken_to_move = false;          // to a new mount, though it counts as stopped
+  bool is_beside_lost_stores = false;     // see LostStores::add_for_ended_mount()
+  std::atomic<MountLoss> ended_for{};     // it is killing itself: see end_in_doubt()
   std::atomic<bool> has_recalls = false;  // others want its grants: run/state/regions.h
   // It is stopped, and each of its threads will see to those before it runs on.
   std::atomic<bool> is_bound_to_heed = false;

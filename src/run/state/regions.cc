@@ -5,6 +5,7 @@
 
 #include "fs/advisory_locks.h"
 #include "run/state/job.h"
+#include "run/state/mount_errors.h"
 
 namespace ahead::run {
 namespace {
@@ -148,12 +149,11 @@ void Regions::end(Region& region) {
 }
 
 void Regions::leave(Process& process) {
-  // It has been killed before it could take its stores to the new mount.
   const uint32_t mount = process.mount_of_stores.exchange(Process::kNoMount);
-  if (mount != Process::kNoMount && (job().daemon.is_away || mount != job().daemon.mounts)) {
+  if (mount != Process::kNoMount && has_ended(mount)) {
     for (const Hold& hold : process.holds) {
       if (hold.description->mapped != Ino::none)
-        job().lost_stores.add({hold.description->mapped, ENOTCONN, true});
+        job().lost_stores.add_for_ended_mount(hold.description->mapped, process.group);
     }
   }
   if (all_.empty()) return;

@@ -13,13 +13,13 @@ constexpr char kLocksGone[] =
     "the client daemon has stopped, and the job's locks have gone with it";
 
 // Returns whether there were any.
-bool end_lock_holders(GrantedLocks& lost, const std::string& why, bool spares_others) {
+bool end_lock_holders(GrantedLocks& lost, const std::string& why) {
   std::string names;
   {
     const JobLock lock;
     const LockHolders holders = LockHolders::find(std::exchange(lost, {}));
     if (holders.processes.empty()) return false;
-    if (!spares_others || !holders.can_end_alone) abandon_job(why);
+    if (!job().settings.is_shell || !holders.can_end_alone) abandon_job(why);
     for (Process* process : holders.processes) {
       if (process->state == Process::State::running) names += " " + std::to_string(process->pid);
       process->send(SIGKILL);
@@ -85,15 +85,16 @@ std::optional<ToJob> DaemonLine::receive() {
   if (has_gone) {
     // By the time the next daemon looks, the holder may have written and closed the locked file.
     if (is_under_lock_) abandon_job(kLocksGone);
-    end_lock_holders(granted_, kLocksGone, is_shell_);
+    job().daemon.is_away = true;
+    note_end_of_mount(lease_table().has_stopped && lease_table().has_saved_all);
+    end_lock_holders(granted_, kLocksGone);
   } else if (error.code != ENOLCK || std::exchange(was_just_fenced_, true) ||
-             !end_lock_holders(granted_, error.message, is_shell_)) {
+             !end_lock_holders(granted_, error.message)) {
     abandon_job(error.message);
   } else {
     send(GuardedFolder{});  // which is not to be opened when this socket closes
   }
   job().daemon.is_away = is_down_ = true;
-  if (const JobLock lock; has_gone) remind_mappers();
   Parting parting{client_.mount, client_.hello, client_.welcome, !has_gone};
   if (const JobLock lock;
       job().long_write.real_pid || job().last_piece.at > job().journal.confirmed)
@@ -123,12 +124,9 @@ bool DaemonLine::has_found_successor() {
   passed_ = std::move(joined->passed);
   news_ = std::move(joined->news);
   for (const Verdict& verdict : passed_) note_verdict(verdict);
-  end_lock_holders(granted_, kLocksGone, is_shell_);
-  if (const JobLock lock; !is_same_daemon_) {
-    job().daemon.is_moving_mappings = true;
-    job().daemon.mounts++;
-    remind_mappers();
-  }
+  // The daemon that had only fenced the job's stream may have gone since.
+  if (!is_same_daemon_) note_end_of_mount(false);
+  end_lock_holders(granted_, kLocksGone);
   return true;
 }
 
@@ -172,7 +170,7 @@ void DaemonLine::move_job_over() {
     groups_doubted_through_ = job().journal.close_batch().at;
     job().journal.ask_to_close_batch(Journal::Urgency::due);
   }
-  job().daemon.is_away = job().daemon.is_moving_mappings = false;
+  job().daemon.is_away = false;
   job().journal.progress.notify();
 }
 

@@ -21,12 +21,8 @@ namespace ahead::run {
 class DaemonLine {
  public:
   // `redo_log` may be null. The next two are our ends of the sockets that all processes have.
-  DaemonLine(JobClient client, RedoLog* redo_log, int notes, int sinks, bool is_shell)
-      : client_(std::move(client)),
-        redo_log_(redo_log),
-        notes_(notes),
-        sinks_(sinks),
-        is_shell_(is_shell) {}
+  DaemonLine(JobClient client, RedoLog* redo_log, int notes, int sinks)
+      : client_(std::move(client)), redo_log_(redo_log), notes_(notes), sinks_(sinks) {}
 
   const JobClient& client() const { return client_; }
   bool is_down() const { return is_down_; }
@@ -39,8 +35,7 @@ class DaemonLine {
   std::optional<ToJob> receive();
   // True once, when that has ended. client() is then the successor's.
   bool has_found_successor();
-  // After that, and once have_mappers_moved(). Returns what is to be heard before the next
-  // receive().
+  // After that. Returns what is to be heard before the next receive().
   std::vector<ToJob> resume(const std::function<void()>& before_sending);
 
  private:
@@ -58,7 +53,6 @@ class DaemonLine {
   JobClient client_;
   RedoLog* const redo_log_;
   const int notes_, sinks_;
-  const bool is_shell_;  // see lost_locks.h
   Fd former_mounts_[2];  // the first, whose device the job goes on showing, and the last
   Worker sender_;
   std::deque<Unanswered> unanswered_;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "run/state/mount_errors.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::run {
@@ -55,10 +56,11 @@ LockHolders LockHolders::find(const GrantedLocks& granted) {
     if (&process == job().first_process || process.is_outside || writers.contains(&process))
       holders.can_end_alone = false;
   });
-  // Stores to a mapping are saved as their process dies, and output to the mount once it is
-  // released.
+  // Stores to a mapping are saved as their process dies, unless the daemon has gone, and output to
+  // the mount once it is released.
   job().processes.for_each([&](const Process& process) {
-    holders.can_end_alone &= process.mount_of_stores == Process::kNoMount;
+    holders.can_end_alone &=
+        process.mount_of_stores == Process::kNoMount || has_ended(process.mount_of_stores);
   });
   if (journal.last_on_mount > journal.released) holders.can_end_alone = false;
   return holders;

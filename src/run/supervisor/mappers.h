@@ -1,19 +1,19 @@
-// The supervisor's part in keeping the job's stores to mappings: when their process is killed, and
-// when they move to a new daemon's mount, which run/runtime/mm/dead_mount.h explains.
+// The supervisor's part in the fate of what the job has on the kernel's mount: when a mapper is
+// killed, and when the mount ends. run/runtime/mm/dead_mount.h explains the second.
 #pragma once
 
 #include "run/state/job.h"
 
 namespace ahead::run {
 
-// Reaches those that compute or sleep, and make no call.
-void remind_mappers() REQUIRES_JOB_LOCK;
-// Whether no process may have stores on a dead mount any more. One that is stopped is continued
-// until it has moved, which its parent is not told.
-bool have_mappers_moved() REQUIRES_JOB_LOCK;
+// As soon as it is known that the daemon has gone. Whoever can store to a mapping on its mount, or
+// has a socket bound there, cannot go on. That ends the job, but in `ahead shell` only those
+// processes, unless the shell is one. It reminds the other mappers, who may be making no calls.
+void note_end_of_mount(bool has_saved_all);
 // Before the exit of a process that has not saved its stores itself. The kernel has passed them to
 // the mount, but in an outage the process goes before they are saved, and the daemon may have died
-// unnoticed. It counts among LostStores::killed_mappers until that is known.
+// unnoticed. It counts among LostStores::killed_mappers until that is known. This also tells
+// the user of a process that has killed itself for what the daemon has left in doubt.
 void follow_stores_of(const Process& killed) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

@@ -7,7 +7,6 @@
 
 #include "run/policy/cuts.h"
 #include "run/supervisor/batches/pipeline.h"
-#include "run/supervisor/bound_sockets.h"
 #include "run/supervisor/command_news.h"
 #include "run/supervisor/daemon_line.h"
 #include "run/supervisor/hand_overs.h"
@@ -93,7 +92,6 @@ class Supervisor {
   Interrupts interrupts_{pipeline_};
   HandOvers hand_overs_;
   HangUp hang_up_;
-  BoundSockets bound_sockets_;
 
   Time round_trip_;
   CutTimer cuts_{options_.policies};
@@ -107,7 +105,6 @@ class Supervisor {
   bool awaits_link_report_ = false;  // and has heard nothing else since it asked
   Notice notice_;
   int plain_programs_loss_ = 0;  // see LinkReport::loss
-  bool awaits_mappers_ = false;  // which are moving to a new daemon's mount
   sigset_t early_signals_{};     // that our group may have had before the command existed
   bool awaits_front_ = false;    // see NewExitFile
   struct {

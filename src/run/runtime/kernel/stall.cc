@@ -181,7 +181,7 @@ long stall(EventCount::Ticket ticket, const char* reason, bool is_brief) {
   Program& mine = program();
   Stall& state = thread().stall;
   const AccountedWait accounted(reason);
-  if (mine.shares_memory) give_up_regions(), move_to_new_mount();
+  if (mine.shares_memory) give_up_regions();
   const bool yields = may_yield();
   const Time now = read_clock();
   if (!yields || state.since == 0) state.since = now;

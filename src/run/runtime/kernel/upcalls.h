@@ -33,8 +33,6 @@ bool has_writes_to_follow();
 void follow_writes();
 // For the supervisor's reminder, to a process that makes no calls.
 void heed_reminder();
-// Before a stall, since the job may be waiting for this: see mm/dead_mount.h.
-void move_to_new_mount();
 // A descriptor is being closed, which some mappings may have been made from.
 void keep_description_for_mappings(int fd);
 bool is_held_by_mapping(const Description& description);

@@ -32,7 +32,7 @@ void adopt(int fd) {
                      .has_kernels_offset = S_ISDIR(status.st_mode),
                      .own = {.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL))},
                      .id = FileId::of(status)};
-  if (adopted.is_folder && status.st_dev == job().settings.device) {
+  if (adopted.is_folder && job().settings.is_on_share(adopted.id)) {
     adopted.kind = Kind::share;
     adopted.ino = Ino{status.st_ino};
     adopted.has_kernels_flock = true;
@@ -56,12 +56,17 @@ void adopt_cwd() {
           &status) < 0) {
     die("the current folder is gone from the share");
   }
-  if (device_number(status.stx_dev_major, status.stx_dev_minor) != job().settings.device) return;
+  if (!job().settings.is_on_share({device_number(status.stx_dev_major, status.stx_dev_minor)}))
+    return;
   get_cwd(program().cwd_path);
   job().first_cwd = program().cwd = Ino{status.stx_ino};
   job().first_cwd_path.assign(program().cwd_path.text());
   std::string_view path = program().cwd_path.text();
   if (!strip_mount(path, {})) program().cwd_mount = mount_holding(path, status.stx_mnt_id);
+}
+
+void leave_real_cwd() {
+  if (program().cwd == Ino::none) return;
   if (is_frozen(program().cwd)) {
     // Only the mount knows which snapshot the kernel's folder is in.
     const auto guess = [] { return guess_snapshot_id(program().cwd, program().cwd_snapshot_id); };
@@ -132,9 +137,10 @@ void start_first_program(const InitialStack& stack) {
   tell_open_file_places();
   if (install_filter() < 0)
     die("this kernel does not allow seccomp filters; use `ahead run --wait`");
-  checkpoint_in_advance(true);
-
+  // A rollback to the checkpoint may find the kernel's folder on a mount that has died since.
   adopt_cwd();
+  checkpoint_in_advance(true);
+  leave_real_cwd();
 
   probe::command_starting();
   const char* command = stack.arguments[1];

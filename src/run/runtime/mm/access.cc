@@ -271,6 +271,7 @@ long gain_access(char* address, bool to_store) {
 
 bool handle_memory_fault(int signal, const siginfo_t& info) {
   constexpr greg_t kWasStore = 2, kWasFetch = 16;
+  if (signal == SIGBUS && info.si_code == BUS_ADRERR) return follow_mount_after_fault(info.si_addr);
   if (signal != SIGSEGV || info.si_code != SEGV_ACCERR) return false;
   const ParentsTable table;
   Frame& frame = *thread().frame;

@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/mm/access.h"
+#include "run/runtime/mm/dead_mount.h"
 
 namespace ahead::run {
 namespace {
@@ -133,6 +134,7 @@ long call_with_shared_memory(const SyscallArgs& call, long (*run)(const SyscallA
     is_touched = touches_guarded(call);
   }
   long result = is_touched ? call_through_buffer(call, run) : run(call);
+  if (result == -EFAULT && follow_mount_after_fault(nullptr)) return kRestart;
   // These may find their buffers through other memory, and do nothing if they cannot.
   constexpr long kIndirect[] = {SYS_execve,   SYS_execveat, SYS_ioctl,
                                 SYS_pselect6, SYS_prctl,    SYS_setsockopt};

@@ -186,6 +186,18 @@ long confirm_locks() {
   return 0;
 }
 
+// In `ahead shell`: see LostStores::add_for_ended_mount().
+void end_if_beside_lost_stores() {
+  if (!job().lost_stores.has_marked_processes) return;
+  bool is_marked = false;
+  {
+    const JobLock lock;
+    for (const Process* one = &process(); one && one->group == process().group; one = one->parent)
+      is_marked |= one->is_beside_lost_stores;
+  }
+  if (is_marked) end_in_doubt(MountLoss::stores);
+}
+
 bool ends_command_with_success(const SyscallArgs& call) {
   return call.number == SYS_exit_group && call.arguments[0] == 0 &&
          &process() == job().first_process;
@@ -194,7 +206,8 @@ bool ends_command_with_success(const SyscallArgs& call) {
 }  // namespace
 
 long lost_stores_of(const Descriptor& file) {
-  auto& [heard_through, count, untold, killed_mappers, latest] = job().lost_stores;
+  const auto& count = job().lost_stores.count;
+  const auto& latest = job().lost_stores.latest;
   if (file.kind != Descriptor::Kind::share || (!has_untold_loss() && file.earlier_losses == count))
     return 0;
   const JobLock lock;
@@ -262,8 +275,9 @@ long save_mapped_file(Ino ino) {
     if (file.get() == -EACCES && !job().stored_files.filter.might_have(ino)) return 0;
     AHEAD_PASS(file.get());
     const long saved = save_pages(file);
-    if (saved != -ENOTCONN && saved != -ECONNABORTED) return saved;
+    if (!is_daemons_end(saved)) return saved;
     AHEAD_PASS(await_servers_of(ino));
+    follow_mount();
   }
 }
 
@@ -280,6 +294,8 @@ long save_stores_before(const SyscallArgs& call) {
       (may_destroy(call) || may_overwrite(call) || ends_command_with_success(call)))
     AHEAD_PASS(await_killed_mappers());
   if (has_untold_loss() && may_overwrite(call)) die(kCannotSave);
+  if (job().lost_stores.has_marked_processes && (may_destroy(call) || may_overwrite(call)))
+    end_if_beside_lost_stores();
   const bool may_have_stores = job().overlay.has_mappings() || job().lost_stores.untold;
   return may_have_stores && may_destroy(call) ? save_all_stores() : 0;
 }
@@ -300,6 +316,7 @@ long save_all_stores() {
   }
   AHEAD_PASS(await_killed_mappers());
   if (has_untold_loss()) die(kCannotSave);
+  end_if_beside_lost_stores();
   return 0;
 }
 

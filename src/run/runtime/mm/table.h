@@ -123,9 +123,8 @@ class MappingTable {
   size_t open_descriptors = 0;   // how many entries have an `fd`
   uint64_t writes_followed = 0;  // see follow_writes()
   uint64_t locks_followed = 0;   // of Job::locks_taken
-  // See dead_mount.h. The first is Job::daemon.mounts when its files of the share were mapped.
+  // See dead_mount.h. The first is present_mount() when its files of the share were mapped.
   uint32_t mount = 0;
-  size_t pages_at_standstill = 0;
   bool stands_still = false;
   bool has_made_call = false;  // since it last took a region from another process
 

@@ -4,7 +4,6 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/change.h"
 #include "run/runtime/syscalls/file_ops.h"
-#include "run/runtime/syscalls/mount_writes.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/open.h"
@@ -123,7 +122,7 @@ long sys_utime(const char* path, const utimbuf* times) {
 long change_bytes(const SyscallArgs& call, Mutation mutation) {
   const long result = job().overlay.is_paged(mutation.ino) ? kUseMount : mutate(mutation);
   if (result != kUseMount) return result;
-  return change_on_mount(call, mutation.ino, "a mapped file");
+  return pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file");
 }
 
 long SeekableOps::truncate(int fd, int64_t size) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/mount_rule.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
 
@@ -49,10 +50,13 @@ long change(Mutation mutation, std::initializer_list<Target*> targets, const cha
                                        !job().sinks.might_have(FileId::of(first.status));
   AHEAD_PASS(concerns_no_held_change ? wait_until_committed(reason)
                                      : wait_until_files_committed(reason));
-  const long result = mutation.verb == Verb::rename ? rename_on_mount(targets, by_kernel())
-                                                    : call_on_files(by_kernel());
-
-  return result;
+  const auto call = [&] {
+    return mutation.verb == Verb::rename ? rename_on_mount(targets, by_kernel())
+                                         : call_on_files(by_kernel());
+  };
+  if (first.in_share) return change_once(first.present ? first.inode.ino : first.folder, call);
+  const bool is_inherited = !first.held && first.status.st_dev == job().settings.device;
+  return is_inherited ? change_once(Ino{first.status.st_ino}, call) : call();
 }
 
 }  // namespace ahead::run

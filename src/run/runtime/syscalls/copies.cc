@@ -2,8 +2,8 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/hand_over.h"
-#include "run/runtime/syscalls/inherited_calls.h"
 #include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/mount_calls.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -171,7 +171,10 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
   if (!source.may_read() || (target.kind != Kind::outside && !target.may_write()) || appends)
     return -EBADF;
   if ((!is_file(from) || !is_file(to)) && from_id.device != to_id.device) return -EXDEV;
-  if (!is_file(from) && takes_copies_as_writes(to) && !to_offset && from_id != to_id)
+  // As one of the job's own changes, the write outlasts the daemon's end.
+  const bool is_within_share = is_inherited_from_share(source) && target.kind == Kind::share;
+  if (!is_file(from) && (takes_copies_as_writes(to) || is_within_share) && !to_offset &&
+      from_id != to_id)
     return copy_from_outside(from, from_offset, to, count);
   if (from_id == to_id && source.kind == Kind::share && target.kind == Kind::share)
     return copy_within_file(from, from_offset, to, to_offset, count);

@@ -7,7 +7,6 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/access.h"
-#include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/local_locks.h"
@@ -146,10 +145,8 @@ class ShareOps final : public SeekableOps {
     expire_validation(file);
     if (!job().overlay.is_paged(file.ino))
       return read_share(file.ino, file.validated, bytes, offset);
-    return outlast_outage(file.ino, [&] {
-      return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
-                  "a mapped file");
-    });
+    return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
+                "a mapped file");
   }
 
   long store(int fd, std::span<const char> bytes, Offset offset) const override {
@@ -176,10 +173,7 @@ class ShareOps final : public SeekableOps {
       return change_bytes(
           call, {.verb = Verb::zero, .ino = file.ino, .offset = start, .length = end - start});
     }
-    const auto ask_mount = [&] {
-      if (mode != FALLOC_FL_KEEP_SIZE) return change_on_mount(call, file.ino, "fallocate");
-      return outlast_outage(file.ino, [&] { return pass(call, "f", "fallocate"); });
-    };
+    const auto ask_mount = [&] { return pass(call, "f", "fallocate"); };
     if (mode != 0 || exceeds_size_limit(end)) return ask_mount();
     Inode inode;
     AHEAD_PASS(read_and_guess(file.ino, Aspect::content, inode));
@@ -223,9 +217,7 @@ class ShareOps final : public SeekableOps {
   long find_edge(int fd, uint64_t offset, int whence) const override {
     const long edge = find_edge_in_share(descriptor(fd), offset, whence);
     if (edge != kUseMount) return edge;
-    return outlast_outage(descriptor(fd).ino, [&] {
-      return pass(syscall_args(SYS_lseek, fd, offset, whence), "f", "looking for holes");
-    });
+    return pass(syscall_args(SYS_lseek, fd, offset, whence), "f", "looking for holes");
   }
 
   long size_after_append(const Descriptor& file, Offset& size) const REQUIRES_JOB_LOCK override {

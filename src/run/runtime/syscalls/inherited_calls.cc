@@ -4,11 +4,8 @@
 #include <sys/uio.h>
 
 #include "run/runtime/kernel/originals.h"
-#include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
-#include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/transfers.h"
-#include "run/runtime/syscalls/unanswered_change.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/path.h"
 #include "run/runtime/vfs/streams.h"
@@ -20,8 +17,8 @@ namespace {
 
 // What a call does with one of its descriptors.
 struct Use {
-  bool writes = false;
-  uint64_t bytes_at_offset = 0;  // at most
+  uint64_t bytes = 0;  // at most
+  bool is_at_offset = false;
 };
 
 Use use_of(const SyscallArgs& call, size_t which) {
@@ -36,57 +33,26 @@ Use use_of(const SyscallArgs& call, size_t which) {
   switch (call.number) {
     case SYS_read:
     case SYS_write:
-      return {call.number == SYS_write, size(a[2])};
+    case SYS_pwrite64:
+      return {size(a[2]), call.number != SYS_pwrite64};
     case SYS_readv:
     case SYS_writev:
-      return {call.number == SYS_writev, sum_of_parts()};
+    case SYS_pwritev:
+      return {sum_of_parts(), call.number != SYS_pwritev};
     case SYS_preadv2:
     case SYS_pwritev2:
-      return {call.number == SYS_pwritev2, a[3] == -1 ? sum_of_parts() : 0};
-    case SYS_pwrite64:
-    case SYS_pwritev:
-      return {.writes = true};
+      return {sum_of_parts(), a[3] == -1};
     case SYS_sendfile:
-      return {which == 0, which == 0 || !a[2] ? size(a[3]) : 0};
+      return {size(a[3]), which == 0 || !a[2]};
     case SYS_splice:
       if (int unread; which == 2 && !a[3] && sys(SYS_ioctl, a[0], FIONREAD, &unread) == 0)
-        return {true, std::min(size(a[4]), size(std::max(unread, 1)))};
+        return {std::min(size(a[4]), size(std::max(unread, 1))), true};
       [[fallthrough]];
     case SYS_copy_file_range:
-      return {which == 2, a[which + 1] ? 0 : size(a[4])};
+      return {size(a[4]), !a[which + 1]};
     default:
       return {};
   }
-}
-
-bool changes_file(const SyscallArgs& call, Use use) {
-  constexpr long kCalls[] = {SYS_ftruncate, SYS_fallocate, SYS_fchmod,      SYS_fchown,
-                             SYS_utimensat, SYS_fsetxattr, SYS_fremovexattr};
-  return use.writes || std::ranges::count(kCalls, call.number) > 0;
-}
-
-bool is_copy(const SyscallArgs& call) {
-  return call.number == SYS_sendfile || call.number == SYS_splice ||
-         call.number == SYS_copy_file_range;
-}
-
-// What a write has been given, if that can be read. It may refer to `single`.
-std::span<const iovec> parts_of(const SyscallArgs& write, iovec& single) {
-  if (is_copy(write)) return {};
-  single = {reinterpret_cast<void*>(write.arguments[1]), static_cast<size_t>(write.arguments[2])};
-  std::span<const iovec> parts(&single, 1);
-  if (write.number != SYS_write && write.number != SYS_pwrite64)
-    parts = {static_cast<const iovec*>(single.iov_base), single.iov_len};
-  const auto is_readable = [](const iovec& part) {
-    return readable_bytes(part.iov_base, part.iov_len) == part.iov_len;
-  };
-  return std::ranges::all_of(parts, is_readable) ? parts : std::span<const iovec>();
-}
-
-long length_of(std::span<const iovec> parts) {
-  size_t length = 0;
-  for (const iovec& part : parts) length += part.iov_len;
-  return static_cast<long>(length);
 }
 
 // So that it takes no more than it has claimed. A call with several buffers cannot be held to that.
@@ -96,171 +62,92 @@ void limit_count(SyscallArgs& call, long bytes) {
   if (call.number == SYS_splice || call.number == SYS_copy_file_range) call.arguments[4] = bytes;
 }
 
-// The part of a dead description's file that is one call's to read or write.
-class Claim {
- public:
-  bool is_made() const { return start_ >= 0; }
-  long start() const { return start_; }
-  long bytes() const { return bytes_; }
-
-  long make(int fd, long stand_in, Use use) {
-    constexpr uint64_t kMostInOneCall = 0x7ffff000;
-    bytes_ = static_cast<long>(std::min(use.bytes_at_offset, kMostInOneCall));
-    if (struct stat status; bytes_ > 0 && !use.writes) {
-      AHEAD_PASS(sys(SYS_fstat, stand_in, &status));
-      bytes_ = std::clamp(status.st_size - sys(SYS_lseek, fd, 0, SEEK_CUR), 0L, bytes_);
-    }
-    const long end = sys(SYS_lseek, fd, bytes_, SEEK_CUR);
-    AHEAD_PASS(end);
-    return start_ = end - bytes_, 0;
-  }
-
-  // The call has ended at `reached`. A writer gives nothing back once another has claimed more,
-  // since the next would then overwrite that one.
-  void settle(int fd, long reached, Use use) const {
-    const long end = start_ + bytes_;
-    if (!use.writes || sys(SYS_lseek, fd, 0, SEEK_CUR) == end)
-      sys(SYS_lseek, fd, reached - end, SEEK_CUR);
-  }
-
- private:
-  long start_ = -1, bytes_ = 0;
-};
-
-// For the descriptor in one argument. Those before it in `roles` are seen to within.
-class InheritedCall {
- public:
-  InheritedCall(const SyscallArgs& call, std::string_view roles, MakeCall make_call)
-      : call_(call), roles_(roles), make_call_(make_call), use_(use_of(call, roles.size())) {}
-
-  long run() {
-    const Ino file = ino_on_share(descriptor(fd()));
-    const bool appends =
-        use_.writes && (sys(SYS_fcntl, fd(), F_GETFL) & O_APPEND ||
-                        (call_.number == SYS_pwritev2 && call_.arguments[5] & RWF_APPEND));
-    if (appends) use_.bytes_at_offset = 0;
-    for (MountRetries retries(!use_.writes);; await_mount(file)) {
-      std::optional<UnansweredChange> change;
-      if (!appends && changes_file(call_, use_)) change.emplace(call_, file);
-      may_be_saved_ = false;
-      long result = claim_.is_made() || is_on_former_mount(fd()) ? try_stand_in() : try_itself();
-      // An append may have been saved, unless the mount was dead already.
-      const bool may_retry = (!appends || result == -ENOTCONN) && retries.allow(result);
-      if (change && may_be_saved_ && (may_retry || result > 0)) result = resolve(*change, result);
-      if (!may_retry || is_resolved_) {
-        if (claim_.is_made()) claim_.settle(fd(), reached_, use_);
-        return result;
-      }
-    }
-  }
-
- private:
-  int fd() const { return present_number_of(static_cast<int>(call_.arguments[roles_.size()])); }
-
-  // The daemon has ended during the call. If that has given a count, it was in the part that
-  // follows.
-  long resolve(const UnansweredChange& change, long result) {
-    const long answered = std::max(result, 0L);
-    const bool is_at_offset = use_.bytes_at_offset > 0;
-    // Before the wait, or a sharer would take the place where its bytes may be.
-    if (is_at_offset && result < 0 && !claim_.is_made()) {
-      if (claim_.make(fd(), -1, use_) < 0) die(kOutputInDoubt);
-      reached_ = claim_.start();
-    }
-    iovec single{};
-    std::optional<UnansweredWrite> write;
-    if (use_.writes) {
-      write = {.offset = static_cast<uint64_t>(start_of_write(answered)),
-               .parts = parts_of(call_, single),
-               .answered = static_cast<uint64_t>(answered),
-               .is_claimed = is_at_offset && claim_.is_made()};
-    }
-    const long length = write ? length_of(write->parts) : 0;
-    if (result > 0 && result == length) return result;
-    const long outcome = change.find_outcome(write);
-    if (outcome == UnansweredWrite::kMayBeRepeated) return result;
-    is_resolved_ = true;
-    // After an error, the program's complaint would go to the very same place.
-    if (outcome == UnansweredWrite::kUnknown && is_at_offset) die(kOutputInDoubt);
-    if (outcome == UnansweredWrite::kUnknown) return -EIO;
-    if (claim_.is_made()) {
-      reached_ = claim_.start() + claim_.bytes();
-    } else if (is_at_offset) {
-      sys(SYS_lseek, fd(), length - answered, SEEK_CUR);
-    }
-    return length;
-  }
-
-  long start_of_write(long answered) const {
-    if (use_.bytes_at_offset > 0)
-      return claim_.is_made() ? claim_.start() : sys(SYS_lseek, fd(), 0, SEEK_CUR) - answered;
-    if (!is_copy(call_)) return call_.arguments[3];
-    const auto* const place = reinterpret_cast<const long*>(call_.arguments[3]);
-    return call_.number != SYS_sendfile && place ? *place - answered : 0;
-  }
-
-  // A write moves the offset only by what has been saved.
-  long try_itself() {
-    if (use_.writes) sys(SYS_ioctl, fd(), kSaveEachWrite, 0);
-    const long result = call_on_inherited(call_, roles_, make_call_);
-    // A dead mount takes no call, but a synchronous write is two.
-    may_be_saved_ = result < 0 && (result != -ENOTCONN || sys(SYS_fcntl, fd(), F_GETFL) & O_DSYNC);
-    if (use_.writes) end_write(fd(), result);
-    return result;
-  }
-
-  long try_stand_in() {
-    const MayWaitOnMount waiting;
-    AHEAD_PASS(spare_original(call_));
-    const OwnedFd stand_in(open_again(fd(), O_DSYNC | kKeepsLocks));
-    AHEAD_PASS(stand_in.get());
-    if (!claim_.is_made()) AHEAD_PASS(claim_.make(fd(), stand_in.get(), use_));
-    SyscallArgs call = call_;
-    call.arguments[roles_.size()] = stand_in.get();
-    if (use_.bytes_at_offset > 0) limit_count(call, claim_.bytes());
-    sys(SYS_lseek, stand_in.get(), claim_.start(), SEEK_SET);
-    // A write that was interrupted would leave a hole where it has claimed.
-    const bool must_finish = use_.writes && claim_.bytes() > 0;
-    if (must_finish) block_signals();
-    const long result = call_on_inherited(call, roles_, must_finish ? call_now : make_call_);
-    reached_ = sys(SYS_lseek, stand_in.get(), 0, SEEK_CUR);
-    may_be_saved_ = result < 0;
-    if (use_.writes) end_write(stand_in.get(), result);
-    return result;
-  }
-
-  // A count hides the error of the part that has failed.
-  void end_write(long written_to, long result) {
-    const long told = sys(SYS_ioctl, written_to, kSaveInBackground, 0);
-    if (result > 0) may_be_saved_ = is_daemons_end(told) || is_daemons_end(-EIO);
-  }
-
-  const SyscallArgs& call_;
-  std::string_view roles_;
-  MakeCall make_call_;
-  Use use_;
-  Claim claim_;
-  long reached_ = 0;
-  bool may_be_saved_ = false;  // the last try, or more of it than it has said
-  bool is_resolved_ = false;
-};
-
 }  // namespace
 
-long call_on_inherited(const SyscallArgs& call, std::string_view roles, MakeCall make_call) {
-  // A lock would end with the stand-in, and flags are the description's own.
-  if (call.number == SYS_flock || call.number == SYS_fcntl) return make_call(call);
-  for (size_t i = roles.size(); i-- > 0;) {
-    if (roles[i] == 'f' && is_inherited_from_share(descriptor(static_cast<int>(call.arguments[i]))))
-      return InheritedCall(call, roles.substr(0, i), make_call).run();
+bool writes_to_argument(const SyscallArgs& call, size_t which) {
+  constexpr long kToFirst[] = {SYS_write,   SYS_writev,   SYS_pwrite64,
+                               SYS_pwritev, SYS_pwritev2, SYS_sendfile};
+  if (call.number == SYS_splice || call.number == SYS_copy_file_range) return which == 2;
+  return which == 0 && std::ranges::count(kToFirst, call.number) > 0;
+}
+
+int InheritedFile::fd() const { return present_number_of(number_); }
+
+void InheritedFile::examine(const SyscallArgs& call, size_t which) {
+  number_ = static_cast<int>(call.arguments[which]);
+  if (!is_inherited_from_share(descriptor(number_))) return;
+  file_ = ino_on_share(descriptor(fd()));
+  which_ = which;
+  writes_ = writes_to_argument(call, which);
+  const bool appends = writes_ && (sys(SYS_fcntl, fd(), F_GETFL) & O_APPEND ||
+                                   (call.number == SYS_pwritev2 && call.arguments[5] & RWF_APPEND));
+  const Use use = use_of(call, which);
+  bytes_ = use.bytes;
+  is_at_offset_ = use.is_at_offset && !appends;
+}
+
+long InheritedFile::open(SyscallArgs& call) {
+  if (file_ == Ino::none) return 0;
+  was_synchronous_ = false;
+  if (has_claim() || is_on_former_mount(fd())) {
+    const MayWaitOnMount waiting;
+    AHEAD_PASS(spare_original(call));
+    stand_in_.reset(open_again(fd(), kKeepsLocks));
+    AHEAD_PASS(stand_in_.get());
+    if (!has_claim()) AHEAD_PASS(claim());
+    used_ = call.arguments[which_] = stand_in_.get();
+    if (is_at_offset_ && bytes_ > 0) limit_count(call, claimed_);
+    sys(SYS_lseek, used_, claim_start_, SEEK_SET);
+  } else {
+    used_ = fd();
+    was_synchronous_ = writes_ && sys(SYS_fcntl, used_, F_GETFL) & O_DSYNC;
   }
-  return make_call(call);
+  // A write then moves the offset only by what has been saved.
+  const long told = writes_ ? sys(SYS_ioctl, used_, kSaveEachWrite, 0) : 0;
+  return is_daemons_end(told) ? told : 0;
+}
+
+long InheritedFile::claim() {
+  constexpr uint64_t kMostInOneCall = 0x7ffff000;
+  long bytes = is_at_offset_ ? static_cast<long>(std::min(bytes_, kMostInOneCall)) : 0;
+  if (struct stat status; bytes > 0 && !writes_) {
+    AHEAD_PASS(sys(SYS_fstat, stand_in_.get(), &status));
+    bytes = std::clamp(status.st_size - sys(SYS_lseek, fd(), 0, SEEK_CUR), 0L, bytes);
+  }
+  const long end = sys(SYS_lseek, fd(), bytes, SEEK_CUR);
+  AHEAD_PASS(end);
+  claimed_ = bytes;
+  reached_ = claim_start_ = end - bytes;
+  return 0;
+}
+
+long InheritedFile::close(long result) {
+  if (file_ == Ino::none) return 0;
+  const MayWaitOnMount waiting;
+  long error = 0;
+  if (const long used = std::exchange(used_, -1); used >= 0) {
+    if (has_claim()) reached_ = sys(SYS_lseek, used, 0, SEEK_CUR);
+    if (writes_ && result > 0 && static_cast<uint64_t>(result) < bytes_)
+      error = save_on_mount(used);
+    if (writes_) sys(SYS_ioctl, used, kSaveInBackground, 0);
+  }
+  stand_in_.reset(-1);
+  // Any other is a refusal, which the next write meets too.
+  return error == -EIO || is_daemons_end(error) ? error : 0;
+}
+
+// A writer gives nothing back once another has claimed more, since the next would then overwrite
+// that one.
+void InheritedFile::settle() const {
+  const long end = claim_start_ + claimed_;
+  if (has_claim() && (!writes_ || sys(SYS_lseek, fd(), 0, SEEK_CUR) == end))
+    sys(SYS_lseek, fd(), reached_ - end, SEEK_CUR);
 }
 
 long open_again(int fd, int extra_flags) {
   Path path;
   set_path_by_inode(path, ino_on_share(descriptor(fd)));
-  const long flags = sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC | O_PATH);
+  const long flags = sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_PATH);
   const MayWaitOnMount waiting;
   return open_own(path.c_str(), static_cast<int>(flags) | extra_flags);
 }
@@ -272,7 +159,7 @@ long revive_inherited_log(int fd) {
   if (flags < 0 || !(flags & O_APPEND)) return std::min(flags, 0L);
   AHEAD_PASS(await_daemon());
   if (!is_on_former_mount(fd)) return 0;
-  if (const OwnedFd live(open_again(fd, O_APPEND)); live.get() >= 0)
+  if (const OwnedFd live(open_again(fd, static_cast<int>(flags) & O_SYNC)); live.get() >= 0)
     replace_descriptor(fd, live.get(), log.cloexec);
   return 0;
 }

@@ -11,11 +11,43 @@
 
 namespace ahead::run {
 
-using MakeCall = long (*)(const SyscallArgs&);
+// Whether the call writes bytes to the descriptor in that argument.
+bool writes_to_argument(const SyscallArgs& call, size_t which);
 
-// Makes the call. Any argument whose role is 'f' may be such a file, and what is written to one is
-// saved when this returns.
-long call_on_inherited(const SyscallArgs& call, std::string_view roles, MakeCall make_call);
+// One descriptor of a MountCall, through all its tries. It does nothing unless that is such a file.
+class InheritedFile {
+ public:
+  void examine(const SyscallArgs& call, size_t which);
+  Ino file() const { return file_; }
+
+  // Before each try. It may put a stand-in into the call.
+  long open(SyscallArgs& call);
+  // After it. A count hides the error of the part that has failed, which this gives.
+  long close(long result);
+  // After the last.
+  void settle() const;
+
+  bool has_claim() const { return claim_start_ >= 0; }
+  // A write that was interrupted would leave a hole where it has claimed.
+  bool must_finish() const { return writes_ && claimed_ > 0; }
+  bool was_synchronous() const { return was_synchronous_; }
+
+ private:
+  int fd() const;
+  long claim();
+
+  Ino file_{};
+  int number_ = -1;
+  size_t which_ = 0;
+  bool writes_ = false, was_synchronous_ = false;
+  uint64_t bytes_ = 0;  // at most
+  bool is_at_offset_ = false;
+  long used_ = -1;  // by this try
+  OwnedFd stand_in_{-1};
+  // The part of a dead description's file that is this call's to read or write.
+  long claim_start_ = -1, claimed_ = 0;
+  long reached_ = 0;
+};
 
 // Opens a stand-in, which the caller must close.
 long open_again(int fd, int extra_flags);

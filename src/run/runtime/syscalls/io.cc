@@ -10,8 +10,8 @@
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/hand_over.h"
-#include "run/runtime/syscalls/inherited_calls.h"
 #include "run/runtime/syscalls/limits.h"
+#include "run/runtime/syscalls/mount_calls.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/own_sockets.h"
@@ -28,6 +28,7 @@
 #include "run/runtime/vfs/mounts.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/streams.h"
+#include "wire/local/listing_order.h"
 
 namespace ahead::run {
 namespace {
@@ -325,8 +326,11 @@ long FileOps::write(const SyscallArgs& call) const {
   const bool holdable = may_hold && !transfer.offset && !transfer.syncs &&
                         bytes.size() <= kLargestWrite && !program().size_limit &&
                         make_steady(steady) >= 0;
+  // If the daemon died with held output, its writer might have gone, and only the whole shell could
+  // be ended for it. A description that is still counted has been handed over by this job.
+  const bool must_have_writer = job().settings.is_shell && is_inherited_from_share(to) && to.shared;
   if (as_change == kMustWait)
-    return holdable ? write_stream(call, steady) : write_stream_now(call, to);
+    return holdable && !must_have_writer ? write_stream(call, steady) : write_stream_now(call, to);
   if (const long held = holdable ? append_to_log(fd, steady) : kMustWait; held != kMustWait)
     return held;
   const long written = append_and_wait(fd, transfer.parts);
@@ -434,12 +438,30 @@ long is_appending_file(int fd) {
   return flags < 0 ? flags : (flags & O_APPEND) != 0;
 }
 
+// The kernel still keeps the offset of a folder whose mount has gone, for all who share it. The
+// mount's own offsets were small numbers, which counted the names of a listing that went with it.
+static long list_dead_folder(int fd, std::span<char> buffer) {
+  uint64_t offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
+  if (offset > cookie_of("..", kCookieSeed) && offset <= UINT32_MAX) return -ESTALE;
+  const long used = seekable_ops_of(descriptor(fd)).read_names(fd, buffer, offset);
+  AHEAD_PASS(used);
+  AHEAD_PASS(await_verdict() ?: wait_until_committed("reading outside"));
+  if (used > 0) sys(SYS_lseek, fd, offset, SEEK_SET);
+  return used;
+}
+
 long SeekableOps::list(int fd, std::span<char> buffer) const {
   Descriptor& folder = descriptor(fd);
   if (folder.flags() & O_PATH) return -EBADF;
   if (!folder.is_folder) return -ENOTDIR;
-  if (folder.has_kernels_offset)
-    return wait_until_files_committed("reading outside") ?: FileOps::list(fd, buffer);
+  if (folder.has_kernels_offset) {
+    AHEAD_PASS(wait_until_files_committed("reading outside"));
+    if (folder.kind != Kind::share) return FileOps::list(fd, buffer);
+    return outlast_outage(folder.ino, [&]() -> long {
+      AHEAD_PASS(await_daemon());
+      return is_on_former_mount(fd) ? list_dead_folder(fd, buffer) : FileOps::list(fd, buffer);
+    });
+  }
   uint64_t offset;
   AHEAD_PASS(get_offset(folder, offset));
   const long used = read_names(fd, buffer, offset);

@@ -174,15 +174,11 @@ long map_real(Mapping& mapping, SyscallArgs call) {
   }
   if (mapping.is_of_local_file() && !mapping.may_write) return call_now(call);
   if (mapping.is_of_share()) AHEAD_PASS(hold_real_file(mapping.ino));
-  if (Inode known; mapping.is_of_share() && program().cache.find_inode(mapping.ino, known))
-    mapping.validated.version = known.content_version;
-  const auto map = [&] {
-    // If the daemon is replaced during the call, the mapping is at worst moved without need.
-    if (!mapping_summary().has_real_share_files) program().mappings->mount = job().daemon.mounts;
-    return pass(call, is_anonymous ? "" : "----f", "shared memory");
-  };
-  if (!mapping.is_of_share()) return map();
-  const long result = outlast_outage(mapping.ino, map);
+  // If the daemon is replaced during the call, the mapping is at worst moved or lost without need.
+  if (mapping.is_of_share()) AHEAD_PASS(await_daemon());
+  if (!mapping_summary().has_real_share_files) program().mappings->mount = present_mount();
+  const long result = pass(call, is_anonymous ? "" : "----f", "shared memory");
+  if (!mapping.is_of_share()) return result;
   // Another thread may have unmapped the same file meanwhile, and so have let go of it.
   if (result >= 0) return retry_on_restart([&] { return hold_real_file(mapping.ino); });
   const long verdict = await_verdict();
@@ -423,7 +419,7 @@ long sys_msync(const SyscallArgs& call) {
   const MayWaitOnMount waiting;
   auto* const start = reinterpret_cast<char*>(call.arguments[0]);
   long result = call_now(call);
-  if (result == -ENOTCONN || result == -ECONNABORTED)
+  if (is_daemons_end(result))
     result = sync_mapping(start, call.arguments[1], static_cast<int>(call.arguments[2]));
   if (result == 0 || result == kRestart || result == -EINVAL || result == -ENOMEM) return result;
   for (const Mapping& mapping : mappings_in(start, call.arguments[1])) {

@@ -1,7 +1,7 @@
 #include "run/runtime/syscalls/offsets.h"
 
 #include "run/runtime/syscalls/file_ops.h"
-#include "run/runtime/syscalls/inherited_calls.h"
+#include "run/runtime/syscalls/mount_calls.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/facts.h"

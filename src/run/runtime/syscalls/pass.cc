@@ -14,9 +14,8 @@
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/early_input.h"
-#include "run/runtime/syscalls/inherited_calls.h"
 #include "run/runtime/syscalls/io.h"
-#include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/mount_calls.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/poll.h"
 #include "run/runtime/syscalls/process_ids.h"
@@ -28,7 +27,6 @@
 #include "run/runtime/vfs/path.h"
 #include "run/runtime/vfs/releases.h"
 #include "run/runtime/vfs/streams.h"
-#include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
 namespace {
@@ -36,74 +34,6 @@ namespace {
 using Kind = Descriptor::Kind;
 
 constexpr char kVisibleClose[] = "a close that outsiders can see";
-
-// A file that is open on the mount for both reading and writing may be mapped there. One call's
-// descriptor must not keep up that suspicion, and so send the next call to the mount too.
-int narrowed(int flags, long call) {
-  constexpr long kWrites[] = {SYS_write, SYS_pwrite64, SYS_writev, SYS_ftruncate, SYS_fallocate};
-  constexpr long kReads[] = {SYS_pread64, SYS_lseek, SYS_fsync, SYS_fdatasync};
-  if ((flags & O_ACCMODE) != O_RDWR) return flags;
-  if (std::ranges::count(kWrites, call) > 0) return (flags & ~O_ACCMODE) | O_WRONLY;
-  return std::ranges::count(kReads, call) > 0 ? flags & ~O_ACCMODE : flags;
-}
-
-// A real descriptor, at the right offset, that stands for one of ours during a call.
-class StandIn {
- public:
-  StandIn() = default;
-  StandIn(const StandIn&) = delete;
-  ~StandIn() {
-    if (real_ != ours_) close_own(real_);
-  }
-
-  long prepare(long& argument) {
-    const int fd = argument;
-    if (is_hidden(fd)) return -EBADF;
-    if (descriptor(fd).kind == Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
-    if (!descriptor(fd).is_ours() || descriptor(fd).has_kernels_offset) return 0;
-    AHEAD_PASS(replace_stand_in(fd));
-    AHEAD_PASS(before_kernel_uses(descriptor(fd)));
-    real_ = ours_ = fd;
-    return descriptor(fd).flags() & O_PATH ? 0 : current_offset(fd, offset_);
-  }
-
-  bool is_on_share() const { return ours_ >= 0 && descriptor(ours_).kind == Kind::share; }
-
-  long open(long& argument, long call) {
-    // So that the kernel knows the size that the job has given it.
-    if (struct stat status; is_inherited_from_share(descriptor(static_cast<int>(argument))))
-      sys(SYS_fstat, argument, &status);
-    if (ours_ < 0) return 0;
-    const Descriptor& file = descriptor(ours_);
-    if (file.kind == Kind::share) {
-      Path path;
-      set_path_by_inode(path, file.ino);
-      const long opened = open_own(path.c_str(), narrowed(file.flags(), call) | kKeepsLocks);
-      AHEAD_PASS(opened);
-      argument = real_ = opened;
-    }
-    sys(SYS_lseek, real_, offset_, SEEK_SET);
-    return 0;
-  }
-
-  // The mount saves in the background, and tells of a refused write when the file is closed. The
-  // program's own fsync and close will not go through this description.
-  long finish() {
-    if (real_ != ours_) job().unseen_writes++;
-    if (const Descriptor& file = descriptor(ours_); file.kind == Kind::local && file.may_write())
-      note_direct_change(file.id);
-    const long offset = ours_ < 0 ? -1 : sys(SYS_lseek, real_, 0, SEEK_CUR);
-    if (real_ != ours_) AHEAD_PASS(close_own(std::exchange(real_, ours_)));
-    if (offset >= 0 && static_cast<uint64_t>(offset) != offset_)
-      retry_on_restart([&] { return set_offset(descriptor(ours_), offset); });
-    return 0;
-  }
-
- private:
-  int ours_ = -1;
-  int real_ = -1;
-  uint64_t offset_ = 0;
-};
 
 // Whether it only asks for something that a process may have set for itself on a guess.
 bool reads_settings(const SyscallArgs& call) {
@@ -129,29 +59,19 @@ class Translation {
 
   // This may guess.
   long prepare() {
-    for (size_t i = 0, files = 0, paths = 0; i < roles_.size(); i++) {
+    AHEAD_PASS(on_mount_.prepare());
+    for (size_t i = 0, paths = 0; i < roles_.size(); i++) {
       long& argument = call_.arguments[i];
-      if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].prepare(argument));
       if (roles_[i] == 'i') AHEAD_PASS(translate_process(argument));
       if (roles_[i] == 'p' || roles_[i] == 'l') AHEAD_PASS(translate_path(i, targets_[paths++]));
     }
     return 0;
   }
 
-  bool uses_mount() const {
-    return std::ranges::any_of(stand_ins_, &StandIn::is_on_share) ||
-           std::ranges::any_of(targets_, &Target::in_share);
-  }
+  bool uses_mount() const { return on_mount_.uses_mount(); }
 
-  long run(long (*make_call)(const SyscallArgs&), bool* was_made = nullptr) {
-    for (size_t i = 0, files = 0; i < roles_.size(); i++) {
-      if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].open(call_.arguments[i], call_.number));
-    }
-    if (was_made) *was_made = true;
-    long result = call_on_inherited(call_, roles_, make_call);
-    for (StandIn& stand_in : stand_ins_) {
-      if (const long error = stand_in.finish(); error < 0 && result >= 0) result = error;
-    }
+  long run(MakeCall make_call) {
+    const long result = on_mount_.run(make_call);
     if (shown_pid_) AHEAD_PASS(depend_on_process(shown_pid_, shown_real_pid_));
     return result;
   }
@@ -174,6 +94,7 @@ class Translation {
     const int from = base ? static_cast<int>(*base) : AT_FDCWD;
     AHEAD_PASS(
         resolve(from, path, follow_unless(roles_[i] == 'l'), target, base ? AT_EMPTY_PATH : 0));
+    if (target.in_share) on_mount_.note_path(target.present ? target.inode.ino : target.folder);
     target.use_mount();
     if (base) *base = target.base;
     if (!base) AHEAD_PASS(target.drop_base());
@@ -183,7 +104,7 @@ class Translation {
 
   SyscallArgs call_;
   std::string_view roles_;
-  StandIn stand_ins_[2];
+  MountCall on_mount_{call_, roles_};
   Target targets_[2];
   pid_t shown_pid_ = 0;  // another process of the job, whose settings the call tells
   pid_t shown_real_pid_ = 0;
@@ -359,7 +280,7 @@ long call_at_offset(const SyscallArgs& call) {
   return call_now(call);
 }
 
-long pass(const SyscallArgs& call, std::string_view roles, const char* reason, bool* was_made) {
+long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
   if (roles.empty()) {
     AHEAD_PASS(wait_until_committed(reason));
     return call_outside(call);
@@ -372,7 +293,7 @@ long pass(const SyscallArgs& call, std::string_view roles, const char* reason, b
     const MayWaitOnMount waiting;
     std::optional<TimeOnMount> counted;
     if (translation.uses_mount()) counted.emplace(reason);
-    return translation.run(may_move_offset(call.number) ? call_at_offset : call_on_files, was_made);
+    return translation.run(may_move_offset(call.number) ? call_at_offset : call_on_files);
   }
   const size_t which = roles.find('i');
   return which == roles.npos ? translation.run(call_outside)

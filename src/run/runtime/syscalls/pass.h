@@ -21,9 +21,8 @@ long call_at_offset(const SyscallArgs& call);
 //   d  where the next        l  the same, not      -  anything else
 //      path starts              following a link
 //
-// For a call on files, `was_made` is set once they are open, and so the kernel gets the call.
-long pass(const SyscallArgs& call, std::string_view roles, const char* reason,
-          bool* was_made = nullptr);
+// A call on the share outlasts the daemon's end and an outage as vfs/mount_rule.h says.
+long pass(const SyscallArgs& call, std::string_view roles, const char* reason);
 // For a call that changes nothing outside the process, and so does not wait.
 long pass_at_once(const SyscallArgs& call, std::string_view roles);
 

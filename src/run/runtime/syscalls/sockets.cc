@@ -8,7 +8,6 @@
 #include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/epoll.h"
-#include "run/runtime/syscalls/former_sockets.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
@@ -25,6 +24,7 @@
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/mount_rule.h"
 #include "run/runtime/vfs/streams.h"
 #include "run/state/mount_errors.h"
 
@@ -68,16 +68,10 @@ long prepare_address(long pointer, size_t length, Ino& on_share) {
 // Makes that call, which takes the address and its length.
 long reach(Ino on_share, const void* address, socklen_t length, auto call) {
   const long result = call(address, length);
-  if (on_share == Ino::none) return result;
-  if (is_daemons_end(result)) {
-    const uint32_t restarts = program().restarts_followed;
-    await_mount(on_share);
-    return job().daemon.restarts == restarts ? result : kRestart;
-  }
-  sockaddr_un former;
-  return result == -ECONNREFUSED && find_former_socket(on_share, former)
-             ? call(&former, sizeof former)
-             : result;
+  if (on_share == Ino::none || !is_daemons_end(result)) return result;
+  const uint32_t restarts = program().restarts_followed;
+  await_mount(on_share);
+  return job().daemon.restarts == restarts ? result : kRestart;
 }
 
 // From now on somebody outside may be able to tell when the socket is closed.
@@ -95,8 +89,14 @@ long bind_to_path(const SyscallArgs& call, const char* path) {
   note_peer(static_cast<int>(call.arguments[0]));
   if (!target.in_share && is_own_or_declared(target.zone))
     return change_names_now(std::array{&target}, call, "a socket");
-  AHEAD_PASS(pass(call, "", "a socket"));
-  if (target.in_share) keep_bound_socket(path);
+  if (!target.in_share) return pass(call, "", "a socket");
+  uint32_t mount = 0;
+  AHEAD_PASS(begin_change(target.folder, mount));
+  AHEAD_PASS(end_change(target.folder, mount, pass(call, "", "a socket")));
+  // The kernel finds a bound socket by its inode, and the next mount has another for that name.
+  if (const JobLock lock; Description* socket = descriptor(call.arguments[0]).shared)
+    socket->is_bound_on_share = true;
+  if (has_ended(mount)) end_in_doubt(MountLoss::socket);
   return 0;
 }
 

@@ -8,7 +8,6 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/stall.h"
-#include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/sealed_pipes.h"
@@ -19,6 +18,7 @@
 #include "run/runtime/vfs/inherited_names.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/mount_rule.h"
 #include "run/runtime/vfs/other_processes.h"
 #include "run/runtime/vfs/running_programs.h"
 #include "run/runtime/vfs/streams.h"
@@ -201,6 +201,16 @@ long find_first_argument(const SyscallArgs& call, bool by_descriptor, int at_fla
              : find(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[0]), at_flags, target);
 }
 
+// For a look that the kernel makes at something outside the job's view of the share, which may be
+// an inherited file on the mount. After a restart the call starts over, and finds it in that view.
+long ask_kernel_about(const Target& target, auto look) {
+  const auto is_on_mount = [&] { return target.status.st_dev == job().settings.device; };
+  if (target.held || !is_on_mount()) return look();
+  const MayWaitOnMount waiting;
+  return outlast_outage(Ino{target.status.st_ino},
+                        [&] { return is_on_mount() ? look() : kRestart; });
+}
+
 // The mode that an access list stands for, if it names nobody.
 std::optional<mode_t> mode_of_access_list(const void* value, size_t size) {
   const std::string_view list(static_cast<const char*>(value), size);
@@ -330,7 +340,8 @@ long sys_read_xattrs(const SyscallArgs& call) {
   AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
   const char* roles = by_descriptor ? "f" : follows ? "p" : "l";
   if (!target.in_share)
-    return note_look_at_content(target) ?: read_local_xattrs(call, target, lists);
+    return note_look_at_content(target)
+               ?: ask_kernel_about(target, [&] { return read_local_xattrs(call, target, lists); });
   if (by_descriptor && descriptor(target.fd).flags() & O_PATH) return -EBADF;
   const long* room = call.arguments + (lists ? 1 : 2);
   const std::span bytes(reinterpret_cast<char*>(room[0]), static_cast<size_t>(room[1]));
@@ -338,7 +349,7 @@ long sys_read_xattrs(const SyscallArgs& call) {
       lists ? list_share_xattrs(target, bytes)
             : get_share_xattr(target, reinterpret_cast<char*>(call.arguments[1]), bytes);
   if (result != kUseMount) return result;
-  return outlast_outage(target.inode.ino, [&] { return pass(call, roles, "extended attributes"); });
+  return pass(call, roles, "extended attributes");
 }
 
 long sys_change_xattr(const SyscallArgs& call) {
@@ -420,7 +431,9 @@ long sys_statfs(const SyscallArgs& call) {
     return held.get() < 0 ? held.get() : sys(SYS_fstatfs, held.get(), call.arguments[1]);
   }
   if (!target.in_share)
-    return target.drop_base() ?: sys(SYS_statfs, target.path, call.arguments[1]);
+    return target.drop_base() ?: ask_kernel_about(target, [&] {
+      return sys(SYS_statfs, target.path, call.arguments[1]);
+    });
   const VolumeId volume = volume_of(target.inode.ino);
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!writable(answer)) return -EFAULT;

@@ -66,6 +66,7 @@ void adopt_inherited(int fd, bool is_standard) {
   adopted.holds_output = can_hold_output(fd, status);
   adopted.is_standard = adopted.holds_output && is_standard;
   adopted.stream_type = status.st_mode & S_IFMT;
+  adopted.name.links = static_cast<uint32_t>(status.st_nlink);
   if (S_ISREG(status.st_mode)) adopted.description = number_description(fd, adopted.id);
   if (is_inherited_from_share(adopted) && adopted.may_write()) {
     const JobLock lock;
@@ -113,9 +114,11 @@ long append_to_log(int fd, std::span<const char> bytes) {
 
 // Nearly every program asks this of its standard output as it starts, to choose a buffer. The mount
 // would ask the servers, so until the job has written there, it gets what the kernel remembers.
-// One that it has handed over may have changed by its name without that being noted.
+// One that it has handed over may have changed by its name without that being noted. And a dead
+// mount hears nothing of the job's changes, which go through the new one.
 long stat_inherited_from_share(int fd, struct stat& status) {
-  if (descriptor(fd).may_write() && descriptor(fd).holds_output && !job().has_output_on_share) {
+  if (descriptor(fd).may_write() && descriptor(fd).holds_output && !job().has_output_on_share &&
+      !is_daemon_away() && !is_on_former_mount(fd)) {
     AHEAD_PASS(stat_without_asking(fd, status));
     return status.st_dev = descriptor(fd).id.device, 0;
   }
@@ -133,10 +136,11 @@ long catch_up_inherited(int fd, struct stat& status) {
     AHEAD_PASS(wait_until_files_committed(kReason));
   const MayWaitOnMount waiting;
   const Ino file = ino_on_share(descriptor(fd));
-  for (MountRetries retries(true);; await_mount(file)) {
+  for (MountRetries retries;; await_mount(file)) {
+    const uint32_t mount = present_mount();
     const long result =
         is_on_former_mount(fd) ? stat_by_number(file, status) : sys(SYS_fstat, fd, &status);
-    if (!retries.allow(result)) return result;
+    if (!retries.allow(diagnose(mount, result))) return result;
   }
 }
 
