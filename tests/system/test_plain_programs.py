@@ -222,3 +222,10 @@ def test_a_job_can_share_any_number_of_files_with_plain_programs(lab):
         {{ {PLAIN} echo one; echo two; xargs <out$i >&3; }} 3>&1 >out$i
     done""")
     assert job.output == "one two\n" * 150
+
+
+def test_a_plain_program_is_started_from_the_open_folder_that_names_it(lab):
+    """P1. It was looked for in the working folder, which has another program of that name."""
+    os.chmod(shutil.copy("/bin/echo", lab.scratch / "tool"), 0o4755)
+    script = f"cp /bin/false tool; exec 3<{lab.scratch}; /proc/self/fd/3/tool right; /dev/fd/3/tool again"
+    assert lab.client("client").run(script).output == "right\nagain\n"

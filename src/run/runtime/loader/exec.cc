@@ -177,7 +177,10 @@ long start_plain(PlainKind listed, Target& target, const char* name, int fd,
   path.assign(name);
   const bool is_own = path.text().starts_with("/proc/") || path.text().starts_with("/dev/fd/");
   if (is_own && target.in_share) set_path_by_inode(path, target.inode.ino);
-  if (is_own && !target.in_share) {
+  if (is_own && !target.in_share && target.base != AT_FDCWD && *target.path != '/') {
+    AHEAD_PASS(kernel_path_of(target.base, path));
+    if (!path.append("/") || !path.append(target.path)) return -ENAMETOOLONG;
+  } else if (is_own && !target.in_share) {
     path.assign(target.path);
     const long length = sys(SYS_readlink, target.path, path.bytes, kMaxPath - 1);
     if (length > 0) path.cut_to(length);
