@@ -97,6 +97,22 @@ def test_an_unseen_pwritev2_that_sets_o_append_aside_is_refused_as_the_first_wri
         os.pwritev(os.open("log", os.O_RDWR | os.O_APPEND), [b"new"], 0, 0x20)"""), status=1).errors
 
 
+@pytest.mark.known_bug("noappend1")
+@pytest.mark.skipif(KERNEL < (6, 9), reason="RWF_NOAPPEND came with Linux 6.9")
+def test_an_unseen_pwritev2_that_sets_o_append_aside_at_the_old_end_is_not_appended(unprivileged):
+    """Its request is that of an append, which must land behind the colleague's bytes."""
+    near, far = unprivileged.client("near"), unprivileged.client("far")
+    near.plain("printf old >log")
+    writer = near.start_plain(python(unprivileged, f"""
+        {UNDUMPABLE}
+        log = os.open("log", os.O_WRONLY | os.O_APPEND)
+        print(); input()
+        os.pwritev(log, [b"new"], 3, 0x20), os.close(log)  # RWF_NOAPPEND"""), stdin=subprocess.PIPE)
+    writer.read_line(), far.plain("printf far >>log"), writer.tell()
+    is_refused = writer.finish(None).status != 0
+    assert far.plain("cat log").output == ("oldfar" if is_refused else "oldnew")
+
+
 def test_unseen_writers_fill_their_own_parts_of_a_file_and_overwrite_what_they_have_seen(unprivileged):
     clients = unprivileged.client("near"), unprivileged.client("far")
     writers = [client.start_plain(python(unprivileged, f"""

@@ -4,6 +4,7 @@ import os
 import pytest
 from harness import PYTHON
 from harness.access_lists import ACCESS, packed
+from harness.lab import KERNEL
 from host_rig import ALICE, BOB, EVE, TEAM, Login, session
 from own_disks import needs_root
 
@@ -120,3 +121,13 @@ def test_a_look_by_a_user_with_an_old_cache_does_not_cut_off_anothers_stores(cen
         assert bob("os.fstat(file).st_size, os.stat('common').st_size") == f"{pages * 4096, pages * 4096}"
         assert alice("view[-2:], view.flush()") == "(b'x.', None)"
     assert (centre.mount / "common").read_bytes().count(b"x.") == 5
+
+
+@pytest.mark.skipif(KERNEL < (6, 9), reason="RWF_NOAPPEND came with Linux 6.9")
+def test_a_host_that_cannot_inspect_its_users_judges_them_and_lets_a_write_set_o_append_aside_beyond_the_end(lab, centre):
+    centre.plain("mkdir -m 711 hall")
+    lab.launcher = ["setpriv", "--bounding-set=-sys_ptrace"]
+    alice = session(lab.shared_host("farm"), ALICE)
+    assert [alice("oct(os.stat('hall').st_mode)"), alice("watch('hall')")] == ["0o40711", "EACCES"]
+    alice("os.write(log := os.open('log', os.O_RDWR | os.O_CREAT | os.O_APPEND), b'old')")
+    assert alice("os.pwritev(log, [b'new'], 5, 0x20), os.pread(log, 9, 0)") == r"(3, b'old\x00\x00new')"

@@ -79,3 +79,30 @@ def test_bytes_from_after_the_revocation_never_reach_the_old_mapping(lab, centre
     revoke_eve(lab)
     assert alice("os.write(writer, b'secret'), os.read(file, 6)") == "(6, b'secret')"
     assert "secret" not in eve.program.finish(None).output
+
+
+def test_a_descriptor_that_outlives_her_processes_keeps_the_file_from_being_saved_or_read_anew(lab, centre, host):
+    """It is in a socket, where /proc does not show it."""
+    alice, eve = session(host, ALICE), session(host, EVE)
+    alice(MAP)
+    eve("socket.send_fds((pair := socket.socketpair())[0], [b'.'], [file := os.open('notes', os.O_RDWR)]), os.close(file)")
+    revoke_eve(lab)
+    Login(host, EVE).plain("true", status=None)
+    centre.plain("printf secret 1<>notes")
+    assert "Input/output error" in Login(host, BOB).plain("cat notes", status=1).errors
+    eve.program.tell(), eve.program.finish(None)
+    eventually(lambda: Login(host, BOB).plain("cat notes", status=None).output == "secret")
+    assert session(host, BOB)(f"{MAP}, view.write(b'S'), view.flush()") == "(b'secret', 1, None)"
+
+
+@pytest.mark.known_bug("revoke1")
+def test_a_revoked_user_sees_no_store_of_anothers_while_the_host_has_yet_to_hear(lab, host):
+    """Neither the store nor the load sends a request, and `user revoke` waits for no host."""
+    alice, eve = session(host, ALICE), session(host, EVE)
+    alice(MAP), eve(MAP)
+    host.link("--cut")
+    revoke_eve(lab)
+    alice("view.write(b'secret')")
+    seen = eve("view[:]")
+    host.link("--heal")
+    assert seen != "b'secret'"

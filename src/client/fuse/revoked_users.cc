@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 std::vector<std::shared_ptr<Handle>> mappable_handles(MountState& user, Ino file) {
   if (!user.handles.open_inode(file)) return {};
   auto handles = user.handles.handles_of(file);
-  std::erase_if(handles, [](const auto& handle) { return !handle->reads || handle->is_disowned; });
+  std::erase_if(handles, [](const auto& handle) { return !handle->reads; });
   return handles;
 }
 
@@ -169,9 +169,11 @@ void RevokedUsers::sweep(MountState& first) {
 }
 
 void RevokedUsers::end_holders(MountState& user, Ino file) {
-  const auto handles = mappable_handles(user, file);
+  auto handles = mappable_handles(user, file);
+  std::erase_if(handles, [](const auto& handle) { return handle->is_disowned.load(); });
   if (handles.empty()) return;
   kill_holders(user.local_uid, user.self_access.device(), file);
+  last_kill_ = Clock::now();
   // Until the handles are disowned, admit_pages() finds them by itself.
   if (std::ranges::any_of(handles, can_store)) {
     const std::lock_guard lock(mutex_);
@@ -181,6 +183,15 @@ void RevokedUsers::end_holders(MountState& user, Ino file) {
   wake();
 }
 
+// A killed process may wait some seconds in its close, for writes that will be refused.
+bool RevokedUsers::await_last_close(MountState& user, Ino file, bool only_if_writable) {
+  for (;; std::this_thread::sleep_for(1ms)) {
+    const auto handles = mappable_handles(user, file);
+    if (only_if_writable ? std::ranges::none_of(handles, can_store) : handles.empty()) return true;
+    if (Clock::now() > last_kill_.load() + 10s || user.self_access.has_ended()) return false;
+  }
+}
+
 // The kernel sends the dirty pages, which are refused, and forgets all.
 void RevokedUsers::drop_stores(MountState& first, Ino file) {
   const std::lock_guard dropping(dropping_);
@@ -188,6 +199,9 @@ void RevokedUsers::drop_stores(MountState& first, Ino file) {
   const size_t taints = tainted_.count(file);
   lock.unlock();
   if (taints == 0) return;
+  const bool are_all_closed = std::ranges::all_of(first.all_users(), [&](MountState* user) {
+    return !user->is_revoked() || await_last_close(*user, file, true);
+  });
   const bool are_dropped = std::ranges::any_of(first.all_users(), [&](MountState* user) {
     if (Inode known; user->is_revoked() || !user->share.cache().find_inode(file, known))
       return false;
@@ -195,7 +209,8 @@ void RevokedUsers::drop_stores(MountState& first, Ino file) {
     return bool(user->self_access.drop_pages(file, SelfAccess::kAtOnce));
   });
   first.kernel_files.forget_pages(file);
-  if (!are_dropped && first.kernel_files.has_writers(file)) return;  // until the next open
+  // The next open tries again.
+  if (!are_all_closed || (!are_dropped && first.kernel_files.has_writers(file))) return;
   lock.lock();
   for (size_t taint = 0; taint < taints; taint++) tainted_.erase(tainted_.find(file));
 }
@@ -227,7 +242,10 @@ Status RevokedUsers::admit_fill(MountState& mount, OpenInode& file) {
   if (!doubtful.empty()) doubtful.push_back(&mount);
   AHEAD_TRY(ask_about(doubtful, ino));
   for (MountState* user : holders) {
-    if (user->is_revoked()) end_holders(*user, ino);
+    if (!user->is_revoked()) continue;
+    end_holders(*user, ino);
+    if (std::ranges::count(doubtful, user) > 0 && !await_last_close(*user, ino, false))
+      return Error{EIO};
   }
   return {};
 }

@@ -27,7 +27,8 @@ class RevokedUsers {
 
   // Before an open makes its handle.
   void admit_opener(MountState& mount, Ino file);
-  // After bytes have been read for the file's pages, and before the kernel is given them.
+  // After bytes have been read for the file's pages, and before the kernel is given them. EIO if
+  // they are new to a revoked user who can still map them.
   Status admit_fill(MountState& mount, OpenInode& file);
   // For pages that the kernel has sent. EIO if a user may have stored to them after being revoked.
   Status admit_pages(MountState& mount, Ino file);
@@ -35,6 +36,8 @@ class RevokedUsers {
  private:
   // Kills them. The file's pages are then refused until drop_stores(), if that user could store.
   void end_holders(MountState& user, Ino file);
+  // False if a descriptor has outlived them, in a socket or in a process of another uid.
+  bool await_last_close(MountState& user, Ino file, bool only_if_writable);
   void drop_stores(MountState& first, Ino file);
   void sweep(MountState& first);
 
@@ -42,6 +45,7 @@ class RevokedUsers {
   std::condition_variable_any woken_;
   bool is_due_ = false;
   std::multiset<Ino> tainted_;
+  std::atomic<Clock::time_point> last_kill_;
   std::jthread sweeper_;
 };
 
