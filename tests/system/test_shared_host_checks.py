@@ -131,3 +131,13 @@ def test_a_host_that_cannot_inspect_its_users_judges_them_and_lets_a_write_set_o
     assert [alice("oct(os.stat('hall').st_mode)"), alice("watch('hall')")] == ["0o40711", "EACCES"]
     alice("os.write(log := os.open('log', os.O_RDWR | os.O_CREAT | os.O_APPEND), b'old')")
     assert alice("os.pwritev(log, [b'new'], 5, 0x20), os.pread(log, 9, 0)") == r"(3, b'old\x00\x00new')"
+
+
+@pytest.mark.parametrize("how", [Login.plain, Login.run])
+def test_a_user_who_is_nobody_on_the_share_can_use_what_they_have_made(lab, centre, how):
+    bob = Login(lab.shared_host("farm", policy=f"host;users={ALICE};local-users"), BOB)
+    script = "umask 077; mkdir own; cd own; echo one >file; echo two >>file; cp /bin/cat .; ./cat file; stat -c '%a %u' . file"
+    assert how(bob, script).output == "one\ntwo\n700 65534\n600 65534\n"
+    alice = session(bob.host, ALICE)
+    alice("os.symlink('own', 'link')")
+    assert [alice(use) for use in ("open('own/file')", "os.listdir('own')", "watch('own')", "watch('link')")] == ["EACCES"] * 4

@@ -5,6 +5,7 @@
 #include "client/daemon/local_user.h"
 #include "client/fuse/operations.h"
 #include "client/fuse/other_users.h"
+#include "client/fuse/shared_host.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -65,10 +66,13 @@ int unasked_rights(const SystemCall& call, const Inode& inode) {
 }
 
 bool may_kernel_refuse_reopening(Request& request, const Inode& file) {
-  const int rights = request.walk().call()->opens_for;
+  const SystemCall& call = *request.walk().call();
+  const int rights = call.opens_for;
   const Identity& user = request.mount.share.user();
-  if (!file.is_file() || rights == 0 || !request.walk().came_by_number(file.ino)) return false;
-  if (!user.may(rights, file)) return user.owns(file);
+  if (!file.is_file() || rights == 0 ||
+      call.paths[0].text.find(kByInodeFolder) == std::string::npos)
+    return false;
+  if (!user.may(rights, file)) return user.owns(file) && request.walk().came_by_number(file.ino);
   if (request.user == 0) return false;
   if (request.user == file.uid) return (file.mode >> 6 & rights) != mode_t(rights);
   if (!file.has_list() && (file.mode & file.mode >> 3 & rights) == mode_t(rights)) return false;
@@ -95,6 +99,18 @@ void tell_mode(MountState& mount, const Inode& file, mode_t mode, bool is_new) {
     if (open) open->mode_told_at = file.access_version;
     return;
   }
+}
+
+// The kernel lets anybody watch a widened folder, so whoever may be doing that must be able to list
+// it.
+Status guard_widened_folder(Request& request, Ino ino) {
+  const std::optional<SystemCall>& call = request.walk().call();
+  if (!request.mount.host->has_squashed_users() || (call && !call->watches)) return {};
+  const Result<Inode> cached = request.mount.share.inode(ino);
+  if (!cached || !cached->is_folder() || cached->uid != kNobody.uid) return {};
+  const Result<Inode> folder = request.walk().confirmed(ino, Aspect::access);
+  AHEAD_TRY(folder);
+  return judge_access(request.mount, *folder, R_OK);
 }
 
 Status answer_check(Request& request, fuse_ino_t node, Walk::Stage stage) {
@@ -137,6 +153,7 @@ Result<bool> answer_if_check(Request& request, fuse_ino_t node) {
   }
   const Walk::Stage stage = request.walk().stage_at(ino_of(node));
   const std::optional<SystemCall>& call = request.walk().call();
+  if (stage != Walk::Stage::searching) AHEAD_TRY(guard_widened_folder(request, ino_of(node)));
   // Before an execve the kernel asks on any mount, and must be told of a program's new size.
   if (!call || (stage != Walk::Stage::searching && (call->shows_attributes || call->runs)))
     return false;
@@ -168,8 +185,12 @@ std::optional<Result<std::string>> access_list_if_check(Request& request, fuse_i
 }
 
 bool widen_mode(MountState& mount, struct stat& status) {
-  if (!mount.host || !mount.kernel_files.is_widened(Ino{status.st_ino})) return false;
-  status.st_mode |= 0666;
+  if (!Walk::does_kernel_check || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)))
+    return false;
+  if (!(status.st_uid == kNobody.uid && mount.host->has_squashed_users()) &&
+      !mount.kernel_files.is_widened(Ino{status.st_ino}))
+    return false;
+  status.st_mode |= status.st_mode & 0111 ? 0777 : 0666;
   return true;
 }
 

@@ -21,9 +21,9 @@ std::optional<Result<std::string>> access_list_if_check(Request& request, fuse_i
 
 // A job opens a file by its number when the kernel needs a descriptor that the job has had all
 // along. The kernel would refuse that if the mode is 0444, as for `cp` of such a file, or if the
-// user's login lacks a group. So such a file's inode gets a mode that admits everybody, which
-// leaves the judging to the daemon. This gives it to attributes that no program sees. True if it
-// is such a file.
+// user's login lacks a group. It would also refuse a user who is `nobody` on the share their own
+// files and folders. So those inodes get a mode that admits everybody, which leaves the judging to
+// the daemon. This gives it to attributes that no program sees. True if it is such an inode.
 bool widen_mode(MountState& mount, struct stat& status);
 
 }  // namespace ahead::client::mount

@@ -342,6 +342,7 @@ Result<MountState*> SharedHost::try_to_start(User& user, const LocalUser& caller
   user.mount->session = arrived_.front()->session;
   user.mount->host = this;
   user.mount->local_uid = uid;
+  if (uid != 0 && user.client->user().uid != uid) has_squashed_users_ = true;
   user.mount->revocation = user.revocation.get();
   user.mount->page_keeper.share_device_with(arrived_.front()->page_keeper);
   user.mount->handles.spool().begin(folder_of(config_, uid), user.client->user().uid);

@@ -42,6 +42,8 @@ class SharedHost {
   Result<MountState*> try_find(const LocalUser& caller);
   // All who have come so far. They stay for as long as the daemon.
   std::vector<MountState*> users() const;
+  // Whether any of those but root is `nobody` on the share.
+  bool has_squashed_users() const { return has_squashed_users_; }
   RevokedUsers& revoked_users() { return *revoked_users_; }
 
  private:
@@ -91,6 +93,7 @@ class SharedHost {
   std::unique_ptr<Client> roots_client_;
   mutable std::shared_mutex mutex_;
   bool is_stopped_ = false;
+  std::atomic<bool> has_squashed_users_ = false;
   std::atomic<Time> credentials_changed_ = 0;
   std::vector<User> replaced_;
   std::map<uid_t, size_t> replacements_;
