@@ -28,7 +28,7 @@ It then drops one that came in the middle of the rollback, which only the clone 
 | No clone while one is pending | [Tried before](bugs/signals-to-a-group-were-lost-in-rollbacks.md), and too slow |
 | No clone ever again, once one has come by `kill` | Chosen. One that comes during the fork expires that clone |
 
-Only `kill` reaches a group, so timers and `sigqueue` are spared. The tests that count signals through many rollbacks now send them with `sigqueue`, or they would have had no rollbacks.
+Only `kill` reaches a group, so timers and `sigqueue` are spared. So is a `kill` of one process from inside the job, which the runtime marks. The tests that count signals through many rollbacks now send them with `sigqueue`, or they would have had no rollbacks.
 
 **What is left,** by reading. The checkpoint that is in service when the first such signal comes can still be gone back to. If that first burst mixes signals for the process with signals for its group,
 and one of the latter comes during the rollback, two can merge. POSIX does not promise that `kill` queues, but Linux does queue.

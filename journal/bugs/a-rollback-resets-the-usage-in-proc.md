@@ -8,6 +8,6 @@ to under half, every time. Under `--chaos`, `rchar` in `/proc/self/io` fell too.
 
 **Cause.** `own_usage` adds `used_before`, but `translate_stat` and `translate_status` in `run/runtime/vfs/proc_texts.cc` pass on the figures of the clone.
 
-**Fix.** None yet: it is open.
+**Fix.** The job's texts add what came before: [the design](../every-pid-is-a-relay.md#usage-in-proc). What outsiders read [cannot be fixed](../cannot-fix/novice1.md).
 
-**Test.** `test_a_rollback_keeps_the_processor_time_and_peak_memory_from_before_the_guess`, an expected failure.
+**Test.** `test_a_rollback_keeps_the_processor_time_and_peak_memory_from_before_the_guess`.

@@ -10,8 +10,8 @@ Found by: a tester of processes
 **Fix.** A process notes when it sets each limit, its processors or its priority. A rollback copies all that it has not itself set since the
 checkpoint. Reading them all at each checkpoint, to compare, would have cost twenty calls each time.
 
-It leaves out the limits on cores and open files, which the runtime sets itself, and the scheduling of a process that has set that of one of several
-threads. After a first rollback an outsider's call reaches the relay, and is lost.
+It leaves out the scheduling of a process that has set that of one of several threads. The limits on cores and open files, and calls that reach a relay,
+[came later](../every-pid-is-a-relay.md#limits-priority-and-processors).
 
 **Cost.** About forty calls for each process that goes back.
 

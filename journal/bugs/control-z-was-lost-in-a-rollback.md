@@ -21,7 +21,7 @@ One that had had no core took the `SIGTSTP`, was stopped by the rollback, and pu
 
 **Wrong guess.** That tcsh mattered. bash lost as many.
 
-**Not fixed.** By the code, an outsider's `SIGCONT` that comes in the middle of a stopped process's rollback leaves it stopped. A shell in the job cannot send one then.
+**Fixed later.** An outsider's `SIGCONT` in the middle of a stopped process's rollback [left it stopped](../every-pid-is-a-relay.md#a-stopped-process).
 A clone [no longer takes the signal](../copies-of-group-signals.md), so its race has gone.
 
 **Cost.** A rollback that meets a stop waits for the process's threads to halt before it kills them.

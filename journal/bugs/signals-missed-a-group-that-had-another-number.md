@@ -12,7 +12,7 @@ program's launcher. A relay holds the known pid, but no signal says whether it w
 **Fix.** The relay's group stands for the real one. A witness joins it, and a signal that reaches both goes to the whole real group. The witness's
 parent stays outside, and passes on `SIGKILL` and `SIGSTOP`. Having the relay found the group and no more would have reached only the leader.
 
-The stand-in ends with the leader or the plain program, so workers that outlive it are again out of reach by that number.
+At first the stand-in ended with the leader or the plain program. It now [stays for the workers](../every-pid-is-a-relay.md#a-groups-number).
 
 **Cost.** Two small processes for each such group. A build makes none.
 

@@ -60,7 +60,6 @@ def test_proc_can_be_read_under_a_small_limit_on_file_size(lab, name, blocks):
     assert lab.client("client", "5ms").run(script).output == local(script, lab.scratch).output
 
 
-@pytest.mark.known_bug("chan4")
 def test_a_pid_that_ps_has_shown_outlasts_a_second_rollback(lab):
     stale = Stale(lab, "exec " + python("""print("ready")
 for _ in range(2): input(), print(open("header").read().strip())
@@ -84,7 +83,6 @@ assert ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", len(steps), ctypes.addre
 os.execv(sys.argv[1], sys.argv[1:])"""]
 
 
-@pytest.mark.known_bug("chan4", controls=["allowed"])
 @pytest.mark.parametrize("wrapper", [[], WITHOUT_PTRACE], ids=["allowed", "forbidden"])
 def test_pending_signals_are_counted_through_a_rollback_whether_or_not_ptrace_is_allowed(lab, wrapper):
     stale = Stale(lab, python("""import os, signal
@@ -95,7 +93,10 @@ input(), print(sum(bool(signal.sigtimedwait([40], 0.2)) for _ in range(4)))"""),
     for _ in range(3):
         os.kill(int((lab.scratch / "pid").read_text()), 40)
     stale.job.tell()
-    assert stale.heal().output == "3\n"
+    stale.office.link("--heal")
+    job = stale.job.finish(timeout=60)
+    assert job.output == "3\n"
+    assert "forbids ptrace of a child, so this job does not run ahead" in job.errors if wrapper else job.stats["wrong_guesses"]
 
 
 @pytest.mark.parametrize("wrapper", [[], ["setpriv", "--bounding-set", "-sys_nice"]], ids=["privileged", "ordinary"])
@@ -179,7 +180,6 @@ def test_allowing_core_files_does_not_change_what_a_blocked_fault_signal_does(la
     assert run(lab, "job", script) == local(script, lab.scratch).output
 
 
-@pytest.mark.known_bug("chan4", controls=["asleep"], race=True)
 @pytest.mark.parametrize("state", ["asleep", "stuck"])
 def test_a_pid_outlasts_a_rollback_that_finds_its_process_stuck_on_a_mount(lab, state):
     """The mount is another client's, whose daemon is paused."""

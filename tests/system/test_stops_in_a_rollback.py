@@ -103,3 +103,25 @@ def test_a_sigcont_discards_a_stop_however_slow_the_checkpoint_is_to_look_at_it(
 wait(fork(work))""")
     job = after_a_guess(lab, program, guess, meanwhile=stop_and_continue)
     assert job.output == "False\n" and (guess == "wrong" or job.stats["processes_rolled_back"] == 0), job.stats
+
+
+@pytest.mark.parametrize("name", ["SIGTSTP", "SIGSTOP"])
+@pytest.mark.parametrize("send", [os.kill, os.killpg], ids=["to the process", "to its group"])
+def test_a_sigcont_in_the_middle_of_a_stopped_processs_rollback_continues_it(lab, name, send):
+    """P25. The rollback waits for a child that should not have been born, of whose death its tracer hears first."""
+    def continue_in_the_middle(job):
+        worker, unborn = eventually(lambda: named(job, "worker")), eventually(lambda: named(job, "unborn"))
+        os.kill(worker, signal.Signals[name]), eventually(lambda: stat_of(worker, worker)[0] == "T"), await_rest(job, 1)
+        assert ctypes.CDLL(None).ptrace(PTRACE_SEIZE, unborn, None, None) == 0
+        job.office.link("--heal")
+        eventually(lambda: proc_file(worker, "comm") == "ahead-relay\n")
+        send(worker, signal.SIGCONT)
+        os.waitpid(unborn, 0)
+
+    program = guessing_python(lab, """
+def name(text): libc.prctl(15, text)
+def work():
+    os.setpgid(0, 0), name(b"worker"), pause()
+    if not is_fresh(): fork(lambda: (name(b"unborn"), time.sleep(999))), time.sleep(999)
+print(wait(fork(work)))""")
+    assert after_a_guess(lab, program, "wrong", meanwhile=continue_in_the_middle).output == "0\n"

@@ -4,9 +4,9 @@ import pty
 import tty
 
 import pytest
-from harness.stale import Stale
+from harness import Job
+from harness.stale import Stale, proc_file, processes
 from outsider_rig import python
-from test_process_deviations import WITHOUT_PTRACE
 
 EDITOR = """import fcntl, os, signal
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO, 40])
@@ -26,17 +26,20 @@ def keyboard():
     os.close(keys), os.close(terminal)
 
 
-@pytest.mark.parametrize("wrapper", [[], WITHOUT_PTRACE], ids=["relay", "no relay"])
-def test_keys_from_before_and_after_a_rollback_are_signalled(lab, keyboard, wrapper):
+@pytest.mark.parametrize("is_debugged", [False, True], ids=["relay", "no relay"])
+def test_keys_from_before_and_after_a_rollback_are_signalled(lab, keyboard, is_debugged):
     keys, env = keyboard
     stale = Stale(lab, python(EDITOR + 'own(), print("ready"), input(), open("header").read(), print(*key()), print(*key())'),
-                  env=env, wrapper=wrapper)
+                  env=env)
+    if is_debugged:
+        editor, = (pid for pid in processes(stale.job) if proc_file(pid, "comm").startswith("python"))
+        assert "attached" in lab.adopt(Job(f"exec strace -o /dev/null -p {editor} 2>&1", lab.scratch)).read_line()
     os.write(keys, b"a")
     stale.office.link("--heal")
     assert stale.job.read_line() == "False b'a' True\n"
     os.write(keys, b"b")
     assert stale.heal().output == "False b'b' True\n"
-    assert "a process that cannot be checkpointed" not in stale.job.stats["waits"] or wrapper
+    assert "a process that cannot be checkpointed" not in stale.job.stats["waits"] or is_debugged
 
 
 @pytest.mark.parametrize("then, number", [("own()", "signal.SIGIO"), ("fcntl.fcntl(terminal, fcntl.F_SETSIG, 40)", "40")],

@@ -310,7 +310,7 @@ Process* Processes::adopter_above(const Process& process) {
 
 void Processes::leave_orphans(Process& process) {
   AHEAD_CHECK(process.state != State::running);
-  if (process.forget_session_keeper()) sys(SYS_kill, process.pid, SIGKILL);
+  relays.end_session_keeper(process);
   process.adopts_orphans = false;
   Process* adopter = adopter_above(process);
   const auto is_shell_of = [](const Process* parent, const Process& child) {
@@ -351,7 +351,10 @@ bool Processes::try_to_forget(Process& process) {
   if (process.parent && (process.state != State::reaped || process.being_born)) return false;
   if (process.parent) process.parent->former_children.remove(process);
   AHEAD_CHECK(!process.guessing && !process.real_pid);
-  if (process.has_relay) sys(SYS_kill, process.pid, SIGKILL);
+  for (Relay& relay : process.relays) {
+    sys(SYS_kill, relay.pid, SIGKILL);
+    relays.remove(relay);
+  }
   by_pid_.remove(process);
   process.free_buffers();
   process.open_files.reset(0);

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <cstdint>
+#include <optional>
 
 #include "run/state/sys.h"
 
@@ -20,6 +21,10 @@ struct LastSettings {
     uint32_t priority;
     uint64_t runtime, deadline, period;
   };
+
+  // The limits by their own numbers, and then these.
+  static constexpr int kProcessors = RLIM_NLIMITS, kScheduling = kProcessors + 1,
+                       kCount = kScheduling + 1;
 
   // 0 is the caller.
   void read_from(pid_t real_pid) {
@@ -36,9 +41,17 @@ struct LastSettings {
 
 // When a process has itself last set each. A rollback takes those back, and keeps the others.
 struct OwnSettings {
-  uint64_t limits[RLIM_NLIMITS] = {};
-  uint64_t processors = 0, scheduling = 0;
+  uint64_t set_at[LastSettings::kCount] = {};
   bool differ_by_thread = false;
+  // While the runtime has raised the soft limit on open files: the program's own.
+  std::optional<rlim_t> lower_file_limit;
+};
+
+// By the real processes whose place its present one has taken. The kernel starts a clone's at zero.
+struct PastUsage {
+  rusage resources{};    // up to the checkpoint that it has last gone back to
+  uint64_t io[7] = {};   // as the lines of /proc/PID/io
+  uint64_t peak_size{};  // VmPeak, in KiB
 };
 
 }  // namespace ahead::run

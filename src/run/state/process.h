@@ -13,6 +13,7 @@
 #include "run/state/looks.h"
 #include "run/state/notes.h"
 #include "run/state/open_files.h"
+#include "run/state/relay.h"
 #include "run/state/sent_signals.h"
 #include "run/state/share_mounts.h"
 #include "run/state/signals.h"
@@ -157,12 +158,8 @@ struct Process {
   // Its effects so far may have been seen by anybody; those up to `effect`, by `seer`.
   void expire_checkpoint() REQUIRES_JOB_LOCK;
   void expire_checkpoint(const Process& seer, Position effect) REQUIRES_JOB_LOCK;
-  // Whether its first real process is the present one, and should stay if it is replaced.
+  // Whether its first real process is the present one.
   bool could_be_relay() const { return real_pid == pid; }
-  // True if it had one, which the caller must then kill.
-  bool forget_session_keeper() {
-    return std::exchange(has_session_keeper, false) && std::exchange(has_relay, false);
-  }
   void depend_through(Position position) REQUIRES_JOB_LOCK;
   void note_effect(const Record& record) REQUIRES_JOB_LOCK;
   void note_outside_effect(Output& output, Risk risk) REQUIRES_JOB_LOCK;
@@ -206,10 +203,11 @@ struct Process {
   pid_t real_pid = 0;  // 0 while no real process stands behind it
   // It runs a plain program, which has no runtime: see runtime/loader/plain_program.h.
   bool is_outside = false;
-  bool needs_temp_ajar = false;  // that program has privileges, and so cannot pass the gate
-  bool has_relay = false;        // at `pid`; see state/relay.h
+  bool has_relay = false;  // at `pid`; see state/relay.h
   // That relay is the real leader of its session: see runtime/syscalls/sessions.h.
   bool has_session_keeper = false;
+  List<Relay> relays;  // at every pid that it has had, the oldest first
+  uint32_t relay_count = 0;
   pid_t relay_pid = 0;  // the real process that it had when it left the job
   // The last that it has taken, and the ticket of its first real process, which may be its relay by
   // now: see runtime/kernel/exit_hold.h.
@@ -265,6 +263,7 @@ struct Process {
   bool is_misnamed = false;
   rusage usage{};
   rusage children_usage{};
+  PastUsage past_usage;
   WriterStamp life;
   WriterStamp shown;  // by /proc, to another process: see runtime/vfs/other_processes.h
   WriterStamp child_exits;

@@ -6,6 +6,7 @@
 
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/threads.h"
 #include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
@@ -20,16 +21,6 @@ Time patience() { return 2 * kSecond + 4 * job().round_trip; }
 void tell(const Fd& keeper, ExitRequest::Verb verb, ExitRequest request = {}) {
   request.verb = verb;
   std::ignore = ::pread(keeper.get(), &request, sizeof request, request.offset());
-}
-
-// From the moment that the kernel begins to end it, until it has been reaped.
-bool is_exiting(const std::string& folder) {
-  constexpr unsigned kExitingFlag = 4;  // PF_EXITING
-  const Result<std::string> status = read_file(folder + "/stat");
-  unsigned flags = 0;
-  if (status && !status->empty())
-    std::sscanf(status->c_str() + status->rfind(')'), ") %*c %*d %*d %*d %*d %*d %u", &flags);
-  return flags & kExitingFlag;
 }
 
 std::string folder_of(uint64_t pid) { return "/proc/" + std::to_string(pid); }
@@ -54,10 +45,10 @@ Position last_change_of_family(const Process& process) REQUIRES_JOB_LOCK {
   return last;
 }
 
-// After a rollback, `kill -9` of the pid that the user knows hits the relay. The reaper would pass
+// After a rollback, `kill -9` of the pid that the user knows hits a relay. The reaper would pass
 // that on only once the relay has gone. Returns whether the process can still make changes.
-bool pass_on_kill_of_relay(Process& process) REQUIRES_JOB_LOCK {
-  if (!process.has_relay || !(pending_signals(process.pid) & bit_of(SIGKILL))) return false;
+bool pass_on_kill_of_relay(Process& process, pid_t pid) REQUIRES_JOB_LOCK {
+  if (!job().processes.relays.find(pid) || !(pending_signals(pid) & bit_of(SIGKILL))) return false;
   process.send(SIGKILL);
   return process.real_pid && !is_exiting(folder_of(process.real_pid));
 }
@@ -169,7 +160,7 @@ void DyingProcesses::find_last_changes(Dying& dying) NO_LOCK_ANALYSIS {
   Process* const process = job().processes.find(static_cast<pid_t>(dying.process.pid));
   if (!process || process->exit_hold.given_up_by == real_pid) {
     dying.last_change = 0;
-  } else if (real_pid != process->pid || !pass_on_kill_of_relay(*process)) {
+  } else if (!pass_on_kill_of_relay(*process, real_pid)) {
     const bool is_killed = process->state == Process::State::running
                                ? is_dying_of_signal(process->real_pid)
                                : was_ended_by_signal(*process);

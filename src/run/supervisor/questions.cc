@@ -6,7 +6,7 @@
 #include <sys/uio.h>
 
 #include "run/supervisor/start/region.h"
-#include "run/supervisor/undo/signal_harvest.h"
+#include "run/supervisor/undo/relays.h"
 
 namespace ahead::run {
 namespace {
@@ -117,10 +117,6 @@ void Questions::hear() {
     if (note.kind == Note::Kind::start_launcher) {
       job().may_have_passed_on_environment = true;
       launchers_.insert(start_launcher(passed));
-    } else if (note.kind == Note::Kind::relayed && note.relayed.si_signo == kWakeSignal &&
-               note.relayed.si_code == kRuntimeCode) {
-      note.question = reinterpret_cast<uint64_t>(note.relayed.si_ptr);  // await_relayed_signals()
-      answer(note, 0);
     } else if (note.kind == Note::Kind::relayed) {
       pass_on_relayed(note.asker, note.relayed);
     } else if (note.kind == Note::Kind::account) {

@@ -1,5 +1,6 @@
 #include "run/supervisor/threads.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
 
@@ -21,6 +22,22 @@ std::vector<pid_t> threads_of(pid_t pid) {
   std::filesystem::directory_iterator task("/proc/" + std::to_string(pid) + "/task", error), end;
   for (; task != end; task.increment(error)) threads.push_back(std::stoi(task->path().filename()));
   return threads;
+}
+
+bool is_exiting(const std::string& folder) {
+  constexpr unsigned kExitingFlag = 4;  // PF_EXITING
+  const Result<std::string> status = read_file(folder + "/stat");
+  unsigned flags = 0;
+  if (status && !status->empty())
+    std::sscanf(status->c_str() + status->rfind(')'), ") %*c %*d %*d %*d %*d %*d %u", &flags);
+  return flags & kExitingFlag;
+}
+
+bool are_all_threads_exiting(pid_t pid) {
+  const std::vector<pid_t> threads = threads_of(pid);
+  return !threads.empty() && std::ranges::all_of(threads, [](pid_t thread) {
+    return is_exiting("/proc/" + std::to_string(thread));
+  });
 }
 
 pid_t living_thread_of(pid_t pid) {

@@ -36,7 +36,8 @@ bool could_be_cloned() {
   return !mine.unclonable && !mine.needs_real_process && !holds_local_locks() &&
          !mine.borrows_memory && mine.calls_outside == 0 && !thread().cautious &&
          !controls_a_terminal() && !job().processes.are_pids_scarce() &&
-         !has_processor_time_limit() && !timer_signals_could_pile_up();
+         job().processes.relays.has_room_for(process()) && !has_processor_time_limit() &&
+         !timer_signals_could_pile_up();
 }
 
 bool can_be_cloned() {
@@ -50,7 +51,7 @@ class Uninherited {
   void restore() {
     timers_.restore();
     plan_redelivery();
-    program().used_before = used_;
+    program().used_before = process().past_usage.resources = used_;
     trap_processor_clocks();
     process().raised = raised_;
     process().reaps_automatically = reaps_automatically_;
@@ -196,7 +197,8 @@ Checkpoint* reserve_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
 }
 
 bool has_most_checkpoints() REQUIRES_JOB_LOCK {
-  return !job().may_keep_checkpoints(job().checkpoint_count + 1);
+  return !job().may_keep_checkpoints(job().checkpoint_count + job().processes.relays.later_count() +
+                                     1);
 }
 
 bool complete(Checkpoint& checkpoint) {
@@ -342,10 +344,13 @@ void leave_session_keeper() {
   const pid_t leader = program().real_pid;
   const bool is_cloned = clone && complete(*clone);
   if (program().real_pid != leader) return;
+  LastSettings settings;
+  settings.read_from(0);
   {
     const JobLock lock;
-    me.has_session_keeper = me.has_relay = is_cloned && me.checkpoint == clone && clone->pid > 0;
+    me.has_session_keeper = is_cloned && me.checkpoint == clone && clone->pid > 0;
     if (!me.has_session_keeper) return;
+    job().processes.relays.add(me, leader, settings);
     const pid_t successor = clone->pid;
     me.remove_checkpoint(*clone);
     job().processes.set_real_pid(me, successor);

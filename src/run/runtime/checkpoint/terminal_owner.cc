@@ -12,6 +12,11 @@ bool is_terminal(int fd) {
   return sys(SYS_ioctl, fd, TIOCGETD, &discipline) == 0;
 }
 
+bool has_working_relay() {
+  const JobLock lock;
+  return process().has_relay && !job().processes.relays.find(process().pid)->is_stuck;
+}
+
 // Returns the terminal, or -1 if it has been closed or has got another owner.
 int take_terminal_back() {
   const int fd = std::exchange(program().owned_terminal, std::nullopt).value_or(-1);
@@ -38,7 +43,7 @@ bool own_terminal_by_first_pid(int fd, const f_owner_ex& owner) {
 void own_terminal_by_real_pid() { take_terminal_back(); }
 
 void own_terminal_if_no_relay() {
-  const int fd = process().has_relay ? -1 : take_terminal_back();
+  const int fd = program().owned_terminal && !has_working_relay() ? take_terminal_back() : -1;
   // A key that came while the terminal had no owner has sent no signal.
   if (int unread = 0; fd >= 0 && sys(SYS_fcntl, fd, F_GETFL) & O_ASYNC &&
                       sys(SYS_ioctl, fd, FIONREAD, &unread) == 0 && unread > 0)

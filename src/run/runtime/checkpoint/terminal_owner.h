@@ -14,7 +14,8 @@ namespace ahead::run {
 bool own_terminal_by_first_pid(int fd, const f_owner_ex& owner);
 // For what a relay cannot pass on: the descriptor that comes with a signal chosen by F_SETSIG.
 void own_terminal_by_real_pid();
-// In a checkpoint that has just been resumed. A rollback leaves no relay where ptrace is forbidden.
+// In a checkpoint that has just been resumed. A rollback leaves no relay if a debugger has the old
+// process, and one that is stuck in a call takes no signals.
 void own_terminal_if_no_relay();
 
 }  // namespace ahead::run

@@ -87,6 +87,10 @@ void add_usage(rusage& sum, const rusage& more) {
   sum.ru_maxrss = std::max(sum.ru_maxrss, more.ru_maxrss);
   sum.ru_minflt += more.ru_minflt;
   sum.ru_majflt += more.ru_majflt;
+  sum.ru_inblock += more.ru_inblock;
+  sum.ru_oublock += more.ru_oublock;
+  sum.ru_nvcsw += more.ru_nvcsw;
+  sum.ru_nivcsw += more.ru_nivcsw;
 }
 
 Time processor_time(const rusage& usage) {

@@ -18,7 +18,10 @@ void allow_core_file() {
   // add 4 GiB. If the last are not mapped, the call fails, but has marked the others.
   sys(SYS_madvise, kJobAddress, kJobBytes + job().settings.index_bytes + sizeof(LeaseUses),
       MADV_DONTDUMP);
-  sys(SYS_setrlimit, RLIMIT_CORE, &process().limits.core);
+  rlimit real{};
+  sys(SYS_getrlimit, RLIMIT_CORE, &real);
+  const rlimit wanted = limit_for_program(RLIMIT_CORE, real, process().limits);
+  sys(SYS_setrlimit, RLIMIT_CORE, &wanted);
 }
 
 }  // namespace ahead::run

@@ -43,9 +43,9 @@ long require_exit_hold() {
   return std::exchange(process().exit_hold.is_wanted, true) ? 0 : need_nothing();
 }
 
-void hold_exit_of_relay(pid_t supervisor, uint64_t ticket) {
+void hold_exit_of_relay(pid_t supervisor, uint64_t ticket, pid_t known_pid) {
   sys(SYS_close, kExitHoldFd);
-  hold_by(open_exit_file(supervisor), ticket, static_cast<pid_t>(sys(SYS_getpid)));
+  hold_by(open_exit_file(supervisor), ticket, known_pid);
 }
 
 long outlast_own_changes() {

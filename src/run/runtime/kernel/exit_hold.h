@@ -24,8 +24,8 @@ void take_exit_hold();
 // In an attempt that is about to overwrite something on the share without a date.
 long require_exit_hold() REQUIRES_JOB_LOCK;
 
-// For a relay, whose pid is the one that outsiders know.
-void hold_exit_of_relay(pid_t supervisor, uint64_t ticket);
+// For a relay, whose pid outsiders may know. The job knows its process by `known_pid`.
+void hold_exit_of_relay(pid_t supervisor, uint64_t ticket, pid_t known_pid);
 
 // Before an exit in good order. Waits for its changes, unless a relay will stay until they are
 // saved.

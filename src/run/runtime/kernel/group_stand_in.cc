@@ -3,6 +3,8 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <algorithm>
+
 #include "run/state/signals.h"
 #include "run/state/sys.h"
 
@@ -12,31 +14,64 @@ namespace {
 // setpgid() needs the lock that the kernel holds while it signals a group.
 void await_signal_to_group() { sys(SYS_setpgid, 0, sys(SYS_getpgid, 0)); }
 
+// The witness's parent continues it with tgkill, so that this cannot merge with an outsider's.
+int take_copy(uint64_t set, Time patience) {
+  const timespec span = to_span(patience);
+  siginfo_t copy{};
+  long signal;
+  do {
+    signal = sys(SYS_rt_sigtimedwait, &set, &copy, &span, sizeof set);
+  } while (signal == SIGCONT && copy.si_code == SI_TKILL);
+  return static_cast<int>(std::max(signal, 0L));
+}
+
+// Once a group is empty the kernel may give its number to another. From Linux 6.9 on, a pidfd of
+// its leader names the group itself, even when the leader has gone.
+struct RealGroup {
+  long send(int signal) const {
+    constexpr unsigned kToProcessGroup = 4;  // PIDFD_SIGNAL_PROCESS_GROUP
+    const long sent = sys(SYS_pidfd_send_signal, leader, signal, 0, kToProcessGroup);
+    return sent == -EINVAL || sent == -EBADF ? sys(SYS_kill, -number, signal) : sent;
+  }
+
+  pid_t number;
+  long leader;
+};
+
 void answer_relay(int line) {
   for (int signal = 0; sys(SYS_read, line, &signal, sizeof signal) == sizeof signal;) {
     await_signal_to_group();
-    const uint64_t set = bit_of(signal);
-    const timespec at_once{};
-    siginfo_t copy{};
-    const bool has_copy = sys(SYS_rt_sigtimedwait, &set, &copy, &at_once, sizeof set) > 0;
+    const bool has_copy = take_copy(bit_of(signal), 0) > 0;
     sys(SYS_write, line, &has_copy, sizeof has_copy);
   }
   await_signal_to_group();
 }
 
-void watch_witness(int line, pid_t group) {
+// The relay has ended with the leader, whose workers may go on. The witness is now the one member
+// that keeps the known number in use, and all that it gets is for the group.
+void stand_in_alone(const RealGroup& group) {
+  constexpr Time kLongestPause = 100 * kMillisecond;
+  for (Time pause = kMillisecond; group.send(0) != -ESRCH;
+       pause = std::min(2 * pause, kLongestPause)) {
+    if (const int signal = take_copy(~uint64_t{0}, pause)) group.send(signal);
+  }
+}
+
+void watch_witness(int line, pid_t number) {
   if (line > 0) sys(SYS_close_range, 0, line - 1, 0);
   sys(SYS_close_range, line + 1, ~0u, 0);
+  sys(SYS_chdir, "/");
+  const RealGroup group{number, sys(SYS_pidfd_open, number, 0)};
   const uint64_t by_default[4] = {};  // the program may have had its children reaped for it
   sys(SYS_rt_sigaction, SIGCHLD, by_default, 0, sizeof(uint64_t));
   const long witness = sys(SYS_clone, SIGCHLD, 0);
-  if (witness == 0) return answer_relay(line);
+  if (witness == 0) return answer_relay(line), stand_in_alone(group);
   sys(SYS_setsid);
   if (witness > 0) sys(SYS_write, line, "", 1);
   sys(SYS_close, line);
   for (int status = 0; witness > 0 && sys(SYS_wait4, witness, &status, WUNTRACED, 0) > 0;) {
-    if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) sys(SYS_kill, -group, SIGKILL);
-    if (WIFSTOPPED(status)) sys(SYS_kill, -group, SIGSTOP), sys(SYS_kill, witness, SIGCONT);
+    if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) group.send(SIGKILL);
+    if (WIFSTOPPED(status)) group.send(SIGSTOP), sys(SYS_tgkill, witness, witness, SIGCONT);
   }
 }
 

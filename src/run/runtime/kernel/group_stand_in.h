@@ -1,6 +1,7 @@
 // A relay's process group may stand for another, whose number outsiders do not know. No signal says
 // whether it was sent to a group, so a witness joins the relay's: what reaches both was. Its parent
-// stays outside, and passes on the two signals that can only be seen from there.
+// stays outside, and passes on the two signals that can only be seen from there. Both stay
+// until the real group is empty.
 #pragma once
 
 #include <sys/types.h>
@@ -16,7 +17,7 @@ class GroupStandIn {
 
  private:
   pid_t group_ = 0;
-  int line_ = -1;  // to the witness, which ends when it closes
+  int line_ = -1;  // to the witness, which goes on alone when it closes
 };
 
 }  // namespace ahead::run

@@ -17,8 +17,9 @@ rlim_t allowance_for(int resource) {
 }  // namespace
 
 rlimit limit_for_program(int resource, rlimit real, const KeptLimits& kept) {
-  if (resource == RLIMIT_CORE) return kept.core;
-  // Unless an outsider has set it since.
+  // Each of these holds unless an outsider has set the limit since.
+  if (resource == RLIMIT_CORE && real.rlim_cur == limit_for_kernel(resource, real).rlim_cur)
+    real.rlim_cur = std::min(kept.core.rlim_cur, real.rlim_max);
   if (resource == RLIMIT_NOFILE && real.rlim_max == kHiddenFdEnd)
     real.rlim_max = kept.hard_files.value_or(kHiddenFdEnd);
   for (rlim_t* limit : {&real.rlim_cur, &real.rlim_max}) {

@@ -25,6 +25,7 @@ struct ProcName {
     children,
     limits,
     comm,
+    io,
     open_file,  // /proc/PID/fdinfo/N
     statm,      // the kernel's, except for a zombie
     maps,       // see vfs/proc_maps.h

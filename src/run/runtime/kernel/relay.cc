@@ -47,10 +47,19 @@ bool drop_memory() {
 }
 
 // A process that was stopped in execve may have no Thread yet, or no Program.
-bool shows_cwd() {
+const Program* program_if_any() {
   const Thread* me = nullptr;
   sys(SYS_arch_prctl, ARCH_GET_GS, &me);
-  return me && me->program && me->program->shows_cwd;
+  return me ? me->program : nullptr;
+}
+
+bool shows_cwd() { return program_if_any() && program_if_any()->shows_cwd; }
+
+// It shares the program's memory and mapped files, and would keep them until the relay ends.
+void end_mutex_watcher() {
+  const Program* mine = program_if_any();
+  if (mine && mine->mutex_watcher.watched == sys(SYS_getpid) && mine->mutex_watcher.pid > 0)
+    sys(SYS_kill, mine->mutex_watcher.pid, SIGKILL);
 }
 
 // A marker may ask for more than to be passed on. See have_relay_unlock().
@@ -76,7 +85,7 @@ void unlock_if_asked(const siginfo_t& marker) {
     if (info.si_code == SI_TIMER) continue;  // the program's old one; its successor has its own
     unlock_if_asked(info);
     if (info.si_code == kRuntimeCode && info.si_pid == 0 && info.si_utime != 0)
-      hold_exit_of_relay(supervisor, info.si_utime);
+      hold_exit_of_relay(supervisor, info.si_utime, static_cast<pid_t>(info.si_stime));
     if (info.si_code == kRuntimeCode && info.si_pid == 0 && info.si_uid != 0) {
       sys(SYS_setpgid, 0, 0);
       group.stand_for(static_cast<pid_t>(info.si_uid));
@@ -99,6 +108,7 @@ extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t superv
   sys(SYS_close_range, kExitHoldFd + 1, ~0u, 0);
   // Or its execve would tell of a mutex that its successor, under the same id, has taken since.
   if (how == RelayStart::rolled_back) sys(SYS_set_robust_list, 0, 3 * sizeof(void*));
+  if (how == RelayStart::rolled_back) end_mutex_watcher();
   // A process that was stopped in execve has no Program yet to say whether it has any.
   const itimerval stopped{};
   for (int which = 0; which < 3; which++) sys(SYS_setitimer, which, &stopped, 0);
@@ -114,32 +124,40 @@ extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t superv
   __builtin_unreachable();
 }
 
-static void send_through_relay(siginfo_t marker) {
+enum class Through { first_relay, all_relays };
+
+static void send_through(Through which, siginfo_t marker) {
   const uint64_t question = ++job().questions;
   marker.si_signo = kWakeSignal;
   marker.si_code = kRuntimeCode;
   marker.si_ptr = reinterpret_cast<void*>(question);
-  process().answers.expect(thread().number, question);
-  if (sys(SYS_rt_sigqueueinfo, process().pid, kWakeSignal, &marker) < 0) return;
-  retry_on_restart([&] {
-    return retry_until_ready([&]() -> long {
+  {
+    const JobLock lock;
+    for (Relay& relay : process().relays) {
+      if (relay.is_stuck || (which == Through::first_relay && relay.pid != process().pid)) continue;
+      if (sys(SYS_rt_sigqueueinfo, relay.pid, kWakeSignal, &marker) == 0)
+        relay.owed_marker = question;
+    }
+  }
+  retry_on_restart([] {
+    return retry_until_ready([]() -> long {
       const JobLock lock;
-      Answers& answers = process().answers;
-      if (answers.last.question == question || !process().has_relay) return 0;
-      return need_progress("signals to its first pid", answers.arrived);
+      return is_marker_owed(process())
+                 ? need_progress("signals to its first pid", process().answers.arrived)
+                 : 0;
     });
   });
 }
 
 // The kernel hands over the lowest signal first, so ours goes through behind all of the program's.
-void await_relayed_signals() { send_through_relay({}); }
+void await_relayed_signals() { send_through(Through::all_relays, {}); }
 
 void have_relay_unlock(int fd, uint64_t offset) {
   siginfo_t marker{};
   marker.si_pid = program().real_pid;
   marker.si_uid = fd;
   marker.si_utime = static_cast<clock_t>(offset);
-  send_through_relay(marker);
+  send_through(Through::first_relay, marker);
 }
 
 void have_relay_stand_for_group() {
@@ -147,13 +165,14 @@ void have_relay_stand_for_group() {
   if (!process().has_relay || process().has_session_keeper || real == process().pid) return;
   siginfo_t marker{};
   marker.si_uid = real;
-  send_through_relay(marker);
+  send_through(Through::first_relay, marker);
 }
 
 void have_relay_hold_exit(uint64_t ticket) {
   siginfo_t marker{};
   marker.si_utime = static_cast<clock_t>(ticket);
-  send_through_relay(marker);
+  marker.si_stime = process().pid;
+  send_through(Through::all_relays, marker);
 }
 
 void run_relay() { pass_on_signals(static_cast<pid_t>(sys(SYS_getppid))); }

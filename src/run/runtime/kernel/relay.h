@@ -19,7 +19,8 @@ inline constexpr char kRelayOption[] = "--relay";
 [[noreturn]] void run_relay();
 
 // By a process that has a relay, once it has taken input. A signal that was sent before that input
-// must act before the program sees it, so this waits until the relay has passed on all that it has.
+// must act before the program sees it, so this waits until its relays have passed on all that they
+// have, and the supervisor what outsiders have set for them.
 void await_relayed_signals();
 
 // The kernel takes the relay for the holder of a priority-inheriting mutex that has the process's

@@ -16,6 +16,12 @@ bool& borrowed(long fd) { return program().is_segment_fd_borrowed[fd - kFirstSeg
 // So that the program never gets the number.
 void fill_place(long fd) { sys(SYS_dup3, kPlaceholderFd, fd, 0); }
 
+// Or a rollback would take the raised limit for an outsider's. A parked clone's is nobody's.
+void publish_lower_limit(std::optional<rlim_t> limit) {
+  Process* const me = program().process;
+  if (me && me->real_pid == sys(SYS_getpid)) me->own_settings.lower_file_limit = limit;
+}
+
 bool may_raise_hard_limits() {
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
   __user_cap_data_struct held[_LINUX_CAPABILITY_U32S_3];
@@ -31,11 +37,15 @@ bool may_raise_hard_limits() {
 RaisedFileLimit::RaisedFileLimit() {
   sys(SYS_getrlimit, RLIMIT_NOFILE, &original_);
   const rlimit raised{original_.rlim_max, original_.rlim_max};
-  if (original_.rlim_cur < original_.rlim_max) sys(SYS_setrlimit, RLIMIT_NOFILE, &raised);
+  if (original_.rlim_cur == original_.rlim_max) return;
+  publish_lower_limit(original_.rlim_cur);
+  sys(SYS_setrlimit, RLIMIT_NOFILE, &raised);
 }
 
 RaisedFileLimit::~RaisedFileLimit() {
-  if (original_.rlim_cur < original_.rlim_max) sys(SYS_setrlimit, RLIMIT_NOFILE, &original_);
+  if (original_.rlim_cur == original_.rlim_max) return;
+  sys(SYS_setrlimit, RLIMIT_NOFILE, &original_);
+  publish_lower_limit(std::nullopt);
 }
 
 SpareNumbers::SpareNumbers() {

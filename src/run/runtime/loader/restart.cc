@@ -38,7 +38,10 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
   if (launch.program_fd < 0) return;
   if (program().touches_outside && holds_nothing_outside(launch.program_fd))
     program().touches_outside = false;
-  if (actor().may_guess() || job().processes.are_pids_scarce() || has_processor_time_limit())
+  // For a clone of a zygote, start_runtime() has just brought this back.
+  process().past_usage.resources = program().used_before;
+  if (actor().may_guess() || job().processes.are_pids_scarce() || has_processor_time_limit() ||
+      !job().processes.relays.has_room_for(process()))
     return;
   uint64_t pending = 0;
   sys(SYS_rt_sigpending, &pending, sizeof pending);

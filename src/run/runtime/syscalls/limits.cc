@@ -42,7 +42,10 @@ void unblock_faults() {
 long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before) {
   const bool own = pid == 0 || find_thread(pid);
   if (wanted && !readable(wanted)) return -EFAULT;
-  if (own && resource == RLIMIT_NOFILE) return change_file_limit(wanted, before);
+  if (own && resource == RLIMIT_NOFILE) {
+    note_own_setting(syscall_args(SYS_prlimit64, pid, resource, wanted));
+    return change_file_limit(wanted, before);
+  }
   const auto find_kept = [&] { return own ? process().limits : kept_limits_of(pid); };
   const rlimit asked = wanted ? *wanted : rlimit{};
   if (asked.rlim_cur > asked.rlim_max) return -EINVAL;

@@ -129,6 +129,18 @@ long finish_birth(Process& child, long real_pid) {
   return lives ? child.pid : kRestart;
 }
 
+// An outsider's signal to the group must not miss the child either. With a fatal signal unblocked,
+// the kernel either ends the parent before the fork or gives the child one too.
+long fork_unless_ended(unsigned long flags, Process& child, pid_t* child_tid) {
+  if (is_being_ended()) return kRestart;
+  const uint64_t endings =
+      thread().masked ? kAllEndings & ~(program().caught | program().ignored | program_mask()) : 0;
+  if (endings) set_signal_mask(~endings);
+  const long pid = sys(SYS_clone, kAsSibling | flags, 0, &child.real_pid, child_tid);
+  if (endings) set_signal_mask(kAllSignals);
+  return pid;
+}
+
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child = nullptr;
   Checkpoint* checkpoint = nullptr;
@@ -138,10 +150,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
     checkpoint = reserve_child_checkpoint(*child, bytes);
   }));
   if (program().borrows_memory) keep_vfork_thread_on_fork();
-  // An outsider's signal to the group must not miss the child either.
-  const long pid = is_being_ended() ? kRestart
-                                    : sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0,
-                                          &child->real_pid, child_tid);
+  const long pid = fork_unless_ended(flags & CLONE_CHILD_CLEARTID, *child, child_tid);
   const bool starts_again = pid > 0 && checkpoint && fork_child_checkpoint(*checkpoint);
   if (pid != 0 && !starts_again) return finish_birth(*child, pid);
   Program& mine = program();
@@ -272,6 +281,15 @@ long clone_once(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* chil
   return pid;
 }
 
+// A rollback must trace the process, to keep its pid and its signals, and ptrace would be refused.
+long prepare_to_be_undumpable() {
+  AHEAD_PASS(wait_until_committed("giving up checkpoints"));
+  job().lists_open_files = program().unclonable = true;
+  const JobLock lock;
+  process().expire_checkpoint();
+  return 0;
+}
+
 bool has_clones() {
   const JobLock lock;
   for (const Checkpoint& checkpoint : job().checkpoints) {
@@ -309,8 +327,8 @@ void end_process(int status) {
   release_all_robust_mutexes();
   // A wrong guess may bring it back, and outsiders would then still know it by this pid.
   const bool may_store = !close_all_regions();
-  const bool stays = process().could_be_relay() && process().has_own_dependencies &&
-                     process().speculative() && !program().borrows_memory && !may_store;
+  const bool stays = process().has_own_dependencies && process().speculative() &&
+                     !program().borrows_memory && !may_store;
   if (stays && touches_outside()) {
     sys(SYS_close_range, 0, kFirstHiddenFd - 1, 0);
     sys(SYS_close_range, kHiddenFdEnd, ~0u, 0);
@@ -335,7 +353,8 @@ void end_process(int status) {
     process().drop_pollers();  // a signal may have found this very thread in poll
     if (!program().is_threaded()) process().give_up_buffer();
     is_relay = stays && process().checkpoint;
-    process().has_relay |= is_relay;
+    if (is_relay)
+      job().processes.relays.add(process(), program().real_pid, process().last_settings);
     job().processes.exit(process(), status);
   }
   if (!is_relay) return static_cast<void>(sys(SYS_exit_group, 0));  // nobody looks at this status
@@ -417,7 +436,7 @@ long sys_prctl(const SyscallArgs& call) {
     case PR_GET_NO_NEW_PRIVS:
       return std::min(call_now(call), 0L) ?: program().asked_for_no_new_privileges;
     case PR_SET_DUMPABLE:
-      if (call.arguments[1] == 0) job().lists_open_files = true;
+      if (call.arguments[1] == 0) AHEAD_PASS(prepare_to_be_undumpable());
       program().note_untracked_state();
       return call_now(call);
     case PR_SET_NAME:
@@ -448,10 +467,10 @@ void note_own_setting(const SyscallArgs& call) {
   if (is_limit && (!call.arguments[2] || resource >= RLIM_NLIMITS)) return;
   const JobLock lock;
   OwnSettings& own = process().own_settings;
-  uint64_t& set_at = is_limit                               ? own.limits[resource]
-                     : call.number == SYS_sched_setaffinity ? own.processors
-                                                            : own.scheduling;
-  set_at = job().journal.tick();
+  const int setting = is_limit                               ? static_cast<int>(resource)
+                      : call.number == SYS_sched_setaffinity ? LastSettings::kProcessors
+                                                             : LastSettings::kScheduling;
+  own.set_at[setting] = job().journal.tick();
   own.differ_by_thread |= !is_limit && program().is_threaded();
 }
 

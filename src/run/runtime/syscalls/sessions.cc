@@ -67,7 +67,10 @@ long acquire_terminal(int fd, long steals) {
 void end_kept_session() {
   if (!process().has_session_keeper) return;
   const OwnedFd keeper(open_own([] { return sys(SYS_pidfd_open, process().pid, 0); }));
-  if (const JobLock lock; process().forget_session_keeper()) sys(SYS_kill, process().pid, SIGKILL);
+  {
+    const JobLock lock;
+    job().processes.relays.end_session_keeper(process());
+  }
   pollfd death{.fd = static_cast<int>(keeper.get()), .events = POLLIN};
   if (keeper.get() >= 0) sys(SYS_poll, &death, 1, -1);
 }

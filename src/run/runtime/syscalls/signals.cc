@@ -248,6 +248,17 @@ long journal_group_signal(pid_t group, int signal) REQUIRES_JOB_LOCK {
   return exists ? 0 : -ESRCH;
 }
 
+// With this code the target knows that a real-time signal was not for its group, and goes on taking
+// checkpoints: see stop_cloning_if_sent_by_kill(). Its program sees SI_USER.
+long kill_alone(const Process& target, int signal) {
+  if (signal >= kFirstRealTimeSignal && !target.is_outside) {
+    siginfo_t info = as_if_queued(signal);
+    info.si_code = kRelayedUserCode;
+    if (sys(SYS_rt_sigqueueinfo, target.real_pid, signal, &info) == 0) return 0;
+  }
+  return sys(SYS_kill, target.real_pid, signal);
+}
+
 // A signal is sent under the job's lock, so that no process dies or stops while holding it.
 long signal_other(pid_t pid, int signal) {
   for (;;) {
@@ -269,7 +280,7 @@ long signal_other(pid_t pid, int signal) {
       // It may merge with one that the target has sent itself, and that a rollback takes back.
       if (signal && signal < kFirstRealTimeSignal && target->checkpoint)
         target->checkpoint->signals_due |= bit_of(signal) & target->raised;
-      return target->real_pid ? sys(SYS_kill, target->real_pid, signal) : 0;
+      return target->real_pid ? kill_alone(*target, signal) : 0;
     });
     if (result != kUncommitted) return result;
   }

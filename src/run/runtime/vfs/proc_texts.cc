@@ -64,8 +64,61 @@ uint64_t steady_start_time(pid_t pid, std::string_view real) {
   return named ? named->start_ticks = named->start_ticks ?: ticks : ticks;
 }
 
+// What to add to the kernel's figures. Only a process itself knows how its threads have shared the
+// time, and nobody how they have shared the rest, which counts as the first thread's.
+PastUsage past_usage_of(const ProcName& name) {
+  PastUsage past;
+  if (const JobLock lock; const Process* named = job().processes.find(name.pid))
+    past = named->past_usage;
+  if (name.tid && name.tid != name.pid)
+    past = {.resources = {.ru_maxrss = past.resources.ru_maxrss}, .peak_size = past.peak_size};
+  if (name.tid && name.pid == process().pid && program().is_threaded()) {
+    const Thread* named = find_thread(name.tid);
+    const timespec used = to_span(named ? named->used_before : 0);
+    past.resources.ru_utime = {used.tv_sec, used.tv_nsec / kMicrosecond};
+    past.resources.ru_stime = {};
+  }
+  return past;
+}
+
+uint64_t past_part_of_field(int field, const rusage& past) {
+  const auto ticks = [](timeval time) { return time.tv_sec * 100 + time.tv_usec / 10'000; };
+  return field == 10   ? past.ru_minflt
+         : field == 12 ? past.ru_majflt
+         : field == 14 ? ticks(past.ru_utime)
+         : field == 15 ? ticks(past.ru_stime)
+                       : 0;
+}
+
+// False if the line of the status file is no measure of usage.
+bool add_usage_line(std::string_view label, std::string_view value, const PastUsage& past,
+                    Text& text) {
+  value.remove_prefix(std::min(value.find_first_not_of(' '), value.size()));
+  const uint64_t real = parse_decimal(next_word(value, ' ')).value_or(0);
+  if (label == "VmHWM:" || label == "VmPeak:") {
+    const uint64_t before = label == "VmHWM:" ? past.resources.ru_maxrss : past.peak_size;
+    const Decimal peak(std::max(real, before));
+    constexpr std::string_view kWidth = "        ";
+    const size_t digits = std::min(std::string_view(peak).size(), kWidth.size());
+    return text.add(label, "\t", kWidth.substr(digits), peak, " kB\n"), true;
+  }
+  if (!label.ends_with("voluntary_ctxt_switches:")) return false;
+  const long before = label.starts_with("non") ? past.resources.ru_nivcsw : past.resources.ru_nvcsw;
+  return text.add(label, "\t", Decimal(real + before), "\n"), true;
+}
+
+void translate_io(std::string_view real, const ProcName& name, const Standing&, Text& text) {
+  for (const uint64_t before : past_usage_of(name).io) {
+    const std::string_view label = next_word(real, ' ');
+    if (const std::optional<uint64_t> count = parse_decimal(next_word(real, '\n')))
+      text.add(label, " ", Decimal(*count + before), "\n");
+  }
+  text.add(real);
+}
+
 // The fields are numbered as in proc(5).
 void translate_stat(std::string_view real, const ProcName& name, const Standing& who, Text& text) {
+  const PastUsage past = past_usage_of(name);
   const size_t open = real.find(" ("), close = real.rfind(") ");
   if (open == real.npos || close == real.npos) return;
   text.add(Decimal(name.tid ?: name.pid), real.substr(open, close + 1 - open));
@@ -80,6 +133,8 @@ void translate_stat(std::string_view real, const ProcName& name, const Standing&
       text.add(" ", Decimal((field == 33 ? who.signals.ignored : who.signals.caught) & INT32_MAX));
     } else if (field == 22 && name.tid == 0) {
       text.add(" ", Decimal(steady_start_time(name.pid, value)));
+    } else if (const uint64_t before = past_part_of_field(field, past.resources)) {
+      text.add(" ", Decimal(parse_decimal(value).value_or(0) + before));
     } else {
       text.add(" ", value);
     }
@@ -88,10 +143,12 @@ void translate_stat(std::string_view real, const ProcName& name, const Standing&
 
 void translate_status(std::string_view real, const ProcName& name, const Standing& who,
                       Text& text) {
+  const PastUsage past = past_usage_of(name);
   while (!real.empty()) {
     const std::string_view line = next_word(real, '\n');
     std::string_view value = line;
     const std::string_view label = next_word(value, '\t');
+    if (add_usage_line(label, value, past, text)) continue;
     const pid_t id = label == "Tgid:" || label == "NStgid:"    ? name.pid
                      : label == "Pid:" || label == "NSpid:"    ? name.tid ?: name.pid
                      : label == "PPid:"                        ? who.parent
@@ -199,7 +256,7 @@ long read_once_named(const char* path, const ProcName& name, const Standing& who
   for (int pauses = 0;; pauses++) {
     const std::optional<uint32_t> before = execs_if_named(name.pid, who.real_pid);
     const long got = text.read(path);
-    if (got <= 0 || name.kind == Kind::limits) return got;
+    if (got <= 0 || name.kind == Kind::limits || name.kind == Kind::io) return got;
     const std::string_view shown = name_in(text.view(), name.kind);
     const bool is_launcher = who.is_outside && (shown == "ahead-runtime" ||
                                                 shown == std::string_view(Decimal(kRuntimeFd)));
@@ -255,11 +312,13 @@ long generate(const ProcName& name, Text& text) {
   path.append(name.kind == Kind::stat     ? "/stat"
               : name.kind == Kind::limits ? "/limits"
               : name.kind == Kind::comm   ? "/comm"
+              : name.kind == Kind::io     ? "/io"
                                           : "/status");
   Text real;
   const bool is_read = read_once_named(path.c_str(), name, who, real) > 0;
   const auto translate = name.kind == Kind::stat     ? translate_stat
                          : name.kind == Kind::limits ? translate_limits
+                         : name.kind == Kind::io     ? translate_io
                                                      : translate_status;
   name.kind == Kind::comm ? text.add(real.view()) : translate(real.view(), name, who, text);
   if (who.real_pid) AHEAD_PASS(depend_on_process(name.pid, who.real_pid));

@@ -23,11 +23,17 @@ void set_path(Path& path, std::initializer_list<std::string_view> parts) {
 
 // Kind::none is for a link, and for what tells of the machine rather than of the process.
 Kind kind_in_process(std::string_view name, bool is_last) {
-  constexpr std::pair<std::string_view, Kind> kKinds[] = {
-      {"", Kind::process},      {"fd", Kind::descriptors},    {"stat", Kind::stat},
-      {"status", Kind::status}, {"children", Kind::children}, {"limits", Kind::limits},
-      {"comm", Kind::comm},     {"statm", Kind::statm},       {"maps", Kind::maps},
-      {"smaps", Kind::smaps}};
+  constexpr std::pair<std::string_view, Kind> kKinds[] = {{"", Kind::process},
+                                                          {"fd", Kind::descriptors},
+                                                          {"stat", Kind::stat},
+                                                          {"status", Kind::status},
+                                                          {"children", Kind::children},
+                                                          {"limits", Kind::limits},
+                                                          {"comm", Kind::comm},
+                                                          {"statm", Kind::statm},
+                                                          {"maps", Kind::maps},
+                                                          {"smaps", Kind::smaps},
+                                                          {"io", Kind::io}};
   if (name == "fdinfo" && is_last) return Kind::offsets;
   for (const auto& [known, kind] : kKinds) {
     if (name == known) return is_last ? kind : Kind::none;
@@ -190,7 +196,8 @@ long locate_zombie(std::string_view rest, Path& real, ProcName& name) {
   if (name.kind == Kind::none) return -ENOENT;
   const bool is_empty = first == "cmdline" || first.ends_with("maps");
   if (name.kind == Kind::descriptors || name.kind == Kind::offsets ||
-      name.kind == Kind::open_file || (name.kind == Kind::kernels && !is_empty))
+      name.kind == Kind::open_file || name.kind == Kind::io ||
+      (name.kind == Kind::kernels && !is_empty))
     name.kind = Kind::withheld;
   set_path(real, {name.tid ? "/proc/thread-self" : "/proc/self", rest});
   return 0;

@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <linux/seccomp.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/ptrace.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <vector>
 
@@ -44,6 +47,25 @@ std::vector<const char*> missing_features() {
   return missing;
 }
 
+// A rollback traces the process that it replaces, to keep its pid and its signals. Yama, SELinux or
+// a seccomp filter may forbid that. The child shares our memory, which is cheaper than a fork. It
+// sends no SIGCHLD, and a debugger of ours does not get to it first.
+bool may_trace_children() {
+  const auto await_kill = [](void*) {
+    const timespec longest = to_span(10 * kSecond);
+    return static_cast<int>(sys(SYS_nanosleep, &longest, 0));
+  };
+  std::vector<char> stack(64 * kKiB);
+  const pid_t child = ::clone(await_kill, stack.data() + stack.size(),
+                              CLONE_VM | CLONE_FILES | CLONE_UNTRACED, nullptr);
+  if (child < 0) return true;  // the job will say what it makes of that
+  const bool is_allowed = sys(SYS_ptrace, PTRACE_SEIZE, child, 0, 0) == 0;
+  ::kill(child, SIGKILL);
+  while (::waitpid(child, nullptr, __WALL) < 0 && errno == EINTR) {
+  }
+  return is_allowed;
+}
+
 }  // namespace
 
 std::string what_the_kernel_lacks() {
@@ -54,7 +76,7 @@ std::string what_the_kernel_lacks() {
     text += i == 0 ? "this kernel lacks " : i + 1 < missing.size() ? ", " : " and ";
     text += missing[i];
   }
-  return text;
+  return !text.empty() || may_trace_children() ? text : "this system forbids ptrace of a child";
 }
 
 }  // namespace ahead::run

@@ -31,15 +31,6 @@ Usage usage_of(pid_t pid) {
   return {minor + major, (resident - shared) * kPage};
 }
 
-// The SIGCONT that a stopped process needs will discard them, but only those that the kernel has.
-void drop_queued_stops(Process& process) REQUIRES_JOB_LOCK {
-  for (QueuedSignal& queued : process.queued) {
-    if (queued.info.si_signo != SIGTSTP && !asks_for_terminal(queued.info.si_signo)) continue;
-    process.queued.remove(queued);
-    job().heap.destroy(queued);
-  }
-}
-
 }  // namespace
 
 // An older checkpoint shares with the next all that it still shared then, and so costs no more.
@@ -106,10 +97,12 @@ void Checkpoints::discard(Checkpoint& checkpoint) {
   if (checkpoint.pid > 0 && checkpoint.holds_outside) lingering_.push_back(checkpoint.pid);
   Process& process = *checkpoint.process;
   process.remove_checkpoint(checkpoint);
-  const bool is_over = !process.checkpoint && process.state != Process::State::running;
-  if (!is_over || !std::exchange(process.has_relay, false)) return;
-  dismiss(process.pid);
-  dismissed_relays_.insert(process.pid);
+  if (process.checkpoint || process.state == Process::State::running) return;
+  for (Relay& relay : process.relays) {
+    dismiss(relay.pid);
+    dismissed_relays_.insert(relay.pid);
+    job().processes.relays.remove(relay);
+  }
 }
 
 void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
@@ -135,8 +128,6 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   publish_command();
 
   if (signals & bit_of(SIGSTOP)) drop_queued_stops(process);
-  if (process.signals_logged || !process.queued.empty())
-    process.signals_in_checkpoint = pending_signals(pid);
   process.stops_again = process.is_stopped && signals & bit_of(SIGSTOP);
   if (!process.zombies.empty() || process.unreported_children > 0 || signals & bit_of(SIGCHLD))
     send_child_signal(pid);
@@ -155,13 +146,20 @@ void Checkpoints::dismiss(pid_t pid) {
 }
 
 std::vector<pid_t> Checkpoints::take_lingering(bool all) {
-  if (all) lingering_.assign(dismissed_.begin(), dismissed_.end());
+  if (all) lingering_.insert(lingering_.end(), dismissed_.begin(), dismissed_.end());
   std::erase_if(lingering_, [&](pid_t pid) { return dismissed_relays_.contains(pid); });
   return std::exchange(lingering_, {});
 }
 
 void Checkpoints::await_dismissed(pid_t pid) const {
+  const auto is_stuck = [pid] {
+    const JobLock lock;
+    const Relay* const relay = job().processes.relays.find(pid);
+    return relay && relay->is_stuck;
+  };
+  constexpr timespec kPause = to_span(20 * kMillisecond);
   if (is_dead(pid)) return;
+  while (is_stuck()) ::nanosleep(&kPause, nullptr);
   Fd handle;
   {
     // It is not reaped while it is in this set.

@@ -1,11 +1,18 @@
+// What `renice`, `taskset` and `prlimit` set from outside the job reaches one real process: the
+// present one, or a relay. It must come to hold for the process, and outlast its rollbacks.
 #pragma once
 
 #include "run/state/process.h"
 
 namespace ahead::run {
 
-// Gives a clone what `renice`, `taskset` or `prlimit` have set for the real process that it is to
-// replace, whose Process::last_settings have been read.
+// Gives the real process what has been set for its relays, and them what it has, so that an
+// outsider reads the right values there.
+void share_settings_with_relays(Process& process) REQUIRES_JOB_LOCK;
+
+// Before a rollback replaces the real process. Returns them as the kernel has them.
+LastSettings note_last_settings(Process& process) REQUIRES_JOB_LOCK;
+// Gives a clone all that its process has not itself set since then.
 void keep_outsiders_settings(const Checkpoint& checkpoint) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run

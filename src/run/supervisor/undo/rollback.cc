@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <ranges>
+#include <sstream>
 
 #include "run/state/handoff.h"
 #include "run/supervisor/reaper.h"
@@ -13,7 +14,7 @@
 #include "run/supervisor/threads.h"
 #include "run/supervisor/undo/invariants.h"
 #include "run/supervisor/undo/outsiders_settings.h"
-#include "run/supervisor/undo/signal_harvest.h"
+#include "run/supervisor/undo/relays.h"
 #include "run/supervisor/undo/zygotes.h"
 
 namespace ahead::run {
@@ -21,17 +22,45 @@ namespace {
 
 // A stop of its group reaches a clone too, but a SIGCONT for the process alone does not. So the
 // clone is rid of its stops, and the harvest finds any that still hold for the process. This must
-// come first: a later stop may reach the clone alone. True if it had any.
-bool take_stops_from(pid_t clone, const Process& process) REQUIRES_JOB_LOCK {
+// come first: a later stop may reach the clone alone.
+void take_stops_from(pid_t clone, const Process& process) REQUIRES_JOB_LOCK {
   uint64_t stops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
   stops &= ~(process.dispositions.ignored | process.dispositions.caught);
   // One that is ending on a guess misses a stop, and gets it from its clone.
   if (clone <= 0 || process.is_ending() || !(pending_signals(clone) & stops || is_stopped(clone)) ||
       is_stopped(living_thread_of(process.real_pid)))
-    return false;
+    return;
   ::kill(clone, SIGCONT);
   await_signals_to_group();
-  return true;
+}
+
+// Those that it may take for copies of what the rollback delivers again. Any that comes once the
+// old process has left their group is the clone's alone, so this is read as early as can be.
+void note_signals_in(pid_t clone, Process& process) REQUIRES_JOB_LOCK {
+  if (clone > 0 && (process.signals_logged || !process.queued.empty()))
+    process.signals_in_checkpoint = pending_signals(clone);
+}
+
+// The runtime keeps the rest at each checkpoint. These two files are too dear to read that often,
+// so they count the wrong guess too.
+void keep_usage_of(pid_t old_process, Process& process) {
+  const std::string folder = "/proc/" + std::to_string(old_process);
+  const auto text_of = [](const std::string& path) {
+    const Result<std::string> text = read_file(path);
+    return text ? *text : "";
+  };
+  PastUsage& past = process.past_usage;
+  std::istringstream io(text_of(folder + "/io"));
+  std::string label;
+  for (uint64_t& sum : past.io) {
+    if (uint64_t count = 0; io >> label >> count) sum += count;
+  }
+  const std::string status = text_of(folder + "/status");
+  if (const size_t at = status.find("VmPeak:"); at != status.npos) {
+    uint64_t peak = 0;
+    std::istringstream(status.substr(at)) >> label >> peak;
+    past.peak_size = std::max(past.peak_size, peak);
+  }
 }
 
 class Rollback {
@@ -137,6 +166,11 @@ class Rollback {
         process->waiting_for = nullptr;
         process->is_bound_to_heed = false;
         keep_outsiders_settings(*rewind.checkpoint);
+        if (!rewind.killed) {  // it has ended on the guess
+          note_signals_in(rewind.checkpoint->pid, *process);
+          const Relay* const last = process->relays.last();
+          if (last && last->pid == process->ending_pid) keep_usage_of(last->pid, *process);
+        }
         checkpoints_.resume(*rewind.checkpoint,
                             rewind.signals | std::exchange(rewind.checkpoint->signals_due, 0));
       } else {
@@ -159,6 +193,7 @@ class Rollback {
     Checkpoint* checkpoint;  // null if it should never have been born
     uint64_t signals = 0;
     bool killed = false;
+    LastSettings settings{};  // of the real process that is replaced
 
     bool kills() const { return !checkpoint || checkpoint->kind == Checkpoint::Kind::clone; }
   };
@@ -174,33 +209,45 @@ class Rollback {
     std::vector<Process*> alive;
     for (auto& [process, rewind] : rewinds_) {
       // The terminal must be free for the child that takes its place.
-      if (!rewind.checkpoint && process->forget_session_keeper()) {
+      if (!rewind.checkpoint && process->has_session_keeper) {
         before_kill_(process->pid);
-        ::kill(process->pid, SIGKILL);
-        await_death(process->pid);
+        if (job().processes.relays.end_session_keeper(*process)) await_death(process->pid);
       }
       if (!rewind.kills() || rewind.killed || !process->real_pid) continue;
       before_kill_(process->real_pid);
       alive.push_back(process);
       if (rewind.checkpoint) {
-        process->last_settings.read_from(process->real_pid);
-        const bool may_be_stopping = take_stops_from(rewind.checkpoint->pid, *process);
-        harvests.try_emplace(process, *process, may_be_stopping);
+        rewind.settings = note_last_settings(*process);
+        keep_usage_of(process->real_pid, *process);
+        take_stops_from(rewind.checkpoint->pid, *process);
+        harvests.try_emplace(process, *process, rewind.checkpoint->pid);
       } else {
         ::kill(process->real_pid, SIGKILL);
       }
       rewind.killed = true;
     }
     for (auto& [process, harvest] : harvests) harvest.start_relay();
-    for (auto& [process, harvest] : harvests) rewinds_[process].signals = harvest.finish();
+    for (auto& [process, harvest] : harvests) finish(std::move(harvest), *process);
     for (Process* process : alive) {
-      if (!process->has_relay || !process->could_be_relay()) {
+      if (!job().processes.relays.find(process->real_pid)) {
         dying.emplace(process->real_pid, process);
         checkpoints_.dismiss(process->real_pid);
       }
       job().processes.set_real_pid(*process, 0);
     }
     return !alive.empty();
+  }
+
+  void finish(SignalHarvest harvest, Process& process) REQUIRES_JOB_LOCK {
+    Rewind& rewind = rewinds_[&process];
+    rewind.signals = harvest.finish();
+    note_signals_in(rewind.checkpoint->pid, process);
+    if (harvest.outcome() == SignalHarvest::Outcome::dying) return;
+    Relay& relay = job().processes.relays.add(process, process.real_pid, rewind.settings);
+    relay.is_stuck = harvest.outcome() == SignalHarvest::Outcome::stuck;
+    if (!relay.is_stuck) return;
+    if (rewind.checkpoint->holds_outside) checkpoints_.add_lingering(relay.pid);
+    keep_stuck_relay(std::move(harvest));
   }
 
   Checkpoints& checkpoints_;

@@ -1,7 +1,7 @@
 // Undoes exactly what depends on some wrong steps. It all happens under the job's lock:
 //
 //   1. Work out the dependents from the unconfirmed records.
-//   2. Kill their real processes.
+//   2. Turn their real processes into relays, or kill those that should never have been born.
 //   3. Take back every unconfirmed effect, newest first, and make the survivors' again.
 //   4. Resume the checkpoints.
 #pragma once

@@ -12,6 +12,7 @@
 #include "run/state/job.h"
 #include "run/state/relay.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/stops.h"
 #include "run/supervisor/threads.h"
 
 namespace ahead::run {
@@ -19,6 +20,7 @@ namespace {
 
 // Time enough for a program to get back to where it set its handler.
 constexpr Time kLongestRedeliveryWait = 5 * kSecond;
+constexpr uint64_t kCatchableStops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
 constexpr uint64_t kPlain = bit_of(SIGCHLD) | bit_of(SIGKILL) | bit_of(SIGSTOP);
 
 std::string status_of(pid_t pid) {
@@ -33,6 +35,12 @@ bool await_exit_stop(pid_t tid) {
     if (info.si_status >> 8 == PTRACE_EVENT_EXIT) return true;
   }
   return false;
+}
+
+bool is_dead_thread(pid_t tid) {
+  siginfo_t info{};
+  return ::waitid(P_PID, tid, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) < 0 ||
+         (info.si_pid && info.si_code != CLD_TRAPPED);
 }
 
 template <class T>
@@ -57,97 +65,122 @@ void send_to_relay_entry(pid_t tid, RelayStart how) {
   sys(SYS_ptrace, PTRACE_SETSIGMASK, tid, sizeof all, &all);
 }
 
-// A relay that could not leave its group gets what is sent to the group, as its successor does.
-bool has_own_copy(Process& process, const siginfo_t& info) REQUIRES_JOB_LOCK {
-  if (!process.real_pid || ::getpgid(process.pid) != ::getpgid(process.real_pid)) return false;
-  if (pending_signals(process.real_pid) & bit_of(info.si_signo)) return true;
-  constexpr uint32_t kRecent = 8;
-  for (LoggedSignal& logged : process.signal_log) {
-    if (process.signals_logged - logged.arrival >= kRecent) continue;
-    const bool is_same = logged.signal == info.si_signo && logged.sender == info.si_pid &&
-                         logged.code == info.si_code;
-    if (is_same && !std::exchange(logged.was_relayed_too, true)) return true;
+// A fork ends soon, and the kernel then writes the child's pid into the job's memory.
+bool sleeps_in_call_other_than_fork(pid_t tid) {
+  const auto call = read_file("/proc/" + std::to_string(tid) + "/syscall");
+  return !call ||
+         !(call->starts_with("running") || call->starts_with(std::to_string(SYS_clone) + " "));
+}
+
+// A call that it is in could then put its result there after the rollback.
+bool may_store_to_region(const Process& process) REQUIRES_JOB_LOCK {
+  for (const Region& region : job().regions.all()) {
+    const Grant* const grant = region.grant_of(process);
+    if (grant && grant->access == Access::write) return true;
   }
   return false;
 }
 
 }  // namespace
 
-SignalHarvest::SignalHarvest(Process& process, bool may_be_stopping) : process_(process) {
+SignalHarvest::SignalHarvest(Process& process, pid_t clone)
+    : process_(&process), pid_(process.real_pid), clone_(clone) {
   while (trace_new_threads()) {
   }
-  const bool is_in_execve_with_threads = process.handoff && seen_.size() > 1;
-  const bool must_stop = may_be_stopping || process.could_be_relay();
-  if (!must_stop || traced_.empty() || is_in_execve_with_threads) kill_threads();
+  if (traced_.empty() || (process.handoff && seen_.size() > 1)) kill_threads();
 }
 
 // True if there were any, and so may be more.
 bool SignalHarvest::trace_new_threads() {
   const size_t before = seen_.size();
-  for (const pid_t tid : threads_of(process_.real_pid)) {
+  for (const pid_t tid : threads_of(pid_)) {
     if (std::ranges::count(seen_, tid) > 0) continue;
     seen_.push_back(tid);
     // A thread in execve cannot be traced until those that we have traced are gone.
-    if (traced_.empty() || !process_.handoff) trace(tid);
+    if (traced_.empty() || !process_->handoff) trace(tid);
   }
   return seen_.size() > before && !traced_.empty();
 }
 
 void SignalHarvest::kill_threads() {
-  const pid_t pid = process_.real_pid;
-  if (process_.handoff) seen_.push_back(pid);  // a thread in execve takes this id
+  if (process_->handoff) seen_.push_back(pid_);  // a thread in execve takes this id
   // Aimed at threads, so that it can be told from an outsider's.
-  for (const pid_t tid : seen_) sys(SYS_tgkill, pid, tid, SIGKILL);
-  is_killed_ = true;
+  for (const pid_t tid : seen_) sys(SYS_tgkill, pid_, tid, SIGKILL);
+  outcome_ = Outcome::dying;
 }
 
-// True once the thread has stopped, and false if it is ending instead. Empty if it is stuck in the
-// kernel, as in a call on the mount, where only SIGKILL reaches it.
-std::optional<bool> SignalHarvest::await_stop(pid_t tid, Time start) {
+SignalHarvest::Halt SignalHarvest::await_stop(pid_t tid, Time start) {
   constexpr Time kSpinning = 200 * kMicrosecond, kLongestSleep = 200 * kMillisecond;
-  constexpr Time kLongestWait = 2 * kSecond;
   constexpr timespec kPause = to_span(100 * kMicrosecond);
   for (;;) {
     siginfo_t info{};
     if (::waitid(P_PID, tid, &info, WEXITED | WSTOPPED | WNOHANG | WNOWAIT | __WALL) < 0)
-      return false;
+      return Halt::ending;
     if (info.si_status >> 8 == PTRACE_EVENT_STOP && (info.si_status & 0xff) != SIGTRAP)
       plain_ |= bit_of(SIGSTOP);
-    if (info.si_pid) return info.si_code == CLD_TRAPPED && info.si_status >> 8 != PTRACE_EVENT_EXIT;
+    if (info.si_pid) {
+      const bool lives = info.si_code == CLD_TRAPPED && info.si_status >> 8 != PTRACE_EVENT_EXIT;
+      return lives ? Halt::stopped : Halt::ending;
+    }
     // It cannot stop in vfork. The child, which it may only just have made, is to go anyway.
-    for (const Process& child : process_.children) {
+    for (const Process& child : process_->children) {
       if (child.spawning && child.real_pid) ::kill(child.real_pid, SIGKILL);
     }
     const Time waited = read_clock() - start;
-    if (waited > kLongestSleep && status_of(tid).find("\nState:\tD") != std::string::npos)
-      return std::nullopt;
-    if (waited > kLongestWait) return std::nullopt;
+    if (waited > kLongestSleep && sleeps_in_call_other_than_fork(tid)) return Halt::stuck;
     if (waited > kSpinning) ::nanosleep(&kPause, nullptr);
   }
 }
 
 void SignalHarvest::start_relay() {
-  if (is_killed_) return;
-  const pid_t pid = process_.real_pid;
+  if (outcome_ == Outcome::dying) return;
   const Time start = read_clock();
   std::vector<pid_t> stopped;
   // Until all have stopped, one may start another.
   for (size_t next = 0; next < traced_.size() || (trace_new_threads() && next < traced_.size());) {
     const pid_t tid = traced_[next++];
-    const std::optional<bool> has_stopped = await_stop(tid, start);
-    if (!has_stopped) return kill_threads();
-    if (*has_stopped) stopped.push_back(tid);
+    const Halt halt = await_stop(tid, start);
+    if (halt == Halt::stuck) outcome_ = Outcome::stuck;
+    if (halt == Halt::stopped) stopped.push_back(tid);
   }
-  if (stopped.empty() || !process_.could_be_relay() || (process_.handoff && seen_.size() > 1))
+  const bool is_stuck = outcome_ == Outcome::stuck;
+  if ((is_stuck ? may_store_to_region(*process_) : stopped.empty()) ||
+      (process_->handoff && seen_.size() > 1))
     return kill_threads();
+  if (is_stuck) return;
+  stop_clone_likewise();
+  if (clone_ > 0) stops_in_clone_ = pending_signals(clone_) & kCatchableStops;
+  send_threads_away(stopped);
+}
 
-  const pid_t relay = std::ranges::count(stopped, pid) > 0 ? pid : stopped.front();
+// The old process is still in its group, and keeps any SIGCONT that comes before the clone has
+// stopped. One that comes later reaches the clone itself, or its relay. So none is lost.
+void SignalHarvest::stop_clone_likewise() {
+  const bool is_stopped = plain_ & bit_of(SIGSTOP);
+  if (clone_ <= 0 || !(is_stopped || process_->is_stopped)) return;
+  // It may have stopped with its group, and the reaper have taken the news of that.
+  ::kill(clone_, SIGCONT);
+  ::kill(clone_, SIGSTOP);
+  constexpr timespec kPause = to_span(100 * kMicrosecond);
+  // The reaper is to tell the parent of the stop, unless it has done so for the old process.
+  const int options = WSTOPPED | WNOHANG | (process_->is_stopped ? 0 : WNOWAIT);
+  for (siginfo_t info{}; ::waitid(P_PID, clone_, &info, options) == 0 && !info.si_pid;) {
+    if (pending_signals(clone_) & bit_of(SIGCONT) || signals_of(clone_, "TracerPid:")) break;
+    ::nanosleep(&kPause, nullptr);
+  }
+  // The old process has been continued, and the reaper has yet to hear of that.
+  if (!is_stopped) ::kill(clone_, SIGCONT);
+  has_stopped_clone_ = is_stopped;
+}
+
+void SignalHarvest::send_threads_away(const std::vector<pid_t>& stopped) {
+  const pid_t relay = std::ranges::count(stopped, pid_) > 0 ? pid_ : stopped.front();
   for (const pid_t tid : traced_) {
     keep_in_hand(tid);
     if (tid == relay) continue;
     keep_queue(tid, 0);
     send_to_relay_entry(tid, RelayStart::end_thread);
-    if (sys(SYS_ptrace, PTRACE_DETACH, tid, 0, 0) < 0 && tid != pid)
+    if (sys(SYS_ptrace, PTRACE_DETACH, tid, 0, 0) < 0 && tid != pid_)
       ::waitpid(tid, nullptr, __WALL);
   }
   traced_ = {relay};
@@ -162,16 +195,19 @@ bool SignalHarvest::await_handover() {
     if (::waitid(P_PID, tid, &info, WEXITED | WSTOPPED | WNOWAIT | __WALL) < 0 ||
         info.si_code != CLD_TRAPPED || info.si_status >> 8 == PTRACE_EVENT_EXIT)
       return false;
-    if (info.si_status == SIGSTOP) plain_ |= bit_of(SIGSTOP);
+    if (info.si_status == SIGSTOP) plain_ |= bit_of(SIGSTOP), was_continued_ = false;
     if (info.si_status != SIGTRAP) continue;
     user_regs_struct registers{};
     sys(SYS_ptrace, PTRACE_GETREGS, tid, 0, &registers);
     for (uint64_t i = 0; i < registers.rsi; i++) {
-      if (siginfo_t pending; peek(tid, registers.rdi + i * sizeof pending, pending)) keep(pending);
+      siginfo_t pending;
+      if (!peek(tid, registers.rdi + i * sizeof pending, pending)) continue;
+      keep(pending);
+      was_continued_ |= pending.si_signo == SIGCONT;
     }
     if (registers.rsi < kMostHandedOver) break;
   }
-  if (plain_ & bit_of(SIGSTOP)) ::kill(process_.real_pid, SIGCONT);
+  if (plain_ & bit_of(SIGSTOP)) continue_quietly(pid_, tid);
   return sys(SYS_ptrace, PTRACE_DETACH, tid, 0, 0) == 0;
 }
 
@@ -193,7 +229,7 @@ void SignalHarvest::trace(pid_t tid) {
 void SignalHarvest::keep(const siginfo_t& info) {
   if (info.si_signo <= 0 || is_runtime_signal(info)) return;
   plain_ |= bit_of(info.si_signo) & kPlain;
-  process_.keep_queued(info);
+  kept_.push_back(info);
 }
 
 // Only a tracer is told who sent each signal, and how often.
@@ -225,49 +261,74 @@ void SignalHarvest::keep_in_hand(pid_t tid) {
   }
 }
 
-uint64_t SignalHarvest::finish() {
-  const pid_t pid = process_.real_pid;
-  if (!is_killed_ && await_handover()) {
-    process_.has_relay = true;
-    return plain_;
-  }
+void SignalHarvest::read_signals_at_exit() {
   bool copied = false;
   // The first thread cannot end until the others have been reaped.
-  std::ranges::partition(traced_, [&](pid_t tid) { return tid != pid; });
+  std::ranges::partition(traced_, [&](pid_t tid) { return tid != pid_; });
   for (const pid_t tid : traced_) {
     while (await_exit_stop(tid)) {
       keep_in_hand(tid);
       keep_queue(tid, 0);
       if (!std::exchange(copied, true)) keep_queue(tid, PTRACE_PEEKSIGINFO_SHARED);
-      if (sys(SYS_ptrace, PTRACE_CONT, tid, 0, 0) == 0 && tid == pid) break;
+      if (sys(SYS_ptrace, PTRACE_CONT, tid, 0, 0) == 0 && tid == pid_) break;
     }
-    if (tid != pid) ::waitpid(tid, nullptr, __WALL);
+    if (tid != pid_) ::waitpid(tid, nullptr, __WALL);
   }
-  const uint64_t pending = pending_signals(pid) & ~kReservedSignals & ~process_.raised;
-  return plain_ | (copied ? pending & kPlain : pending);
+  const uint64_t pending = pending_signals(pid_) & ~kReservedSignals & ~process_->raised;
+  plain_ |= copied ? pending & kPlain : pending;
 }
 
-void pass_on_relayed(pid_t relay, siginfo_t info) {
-  const int signal = info.si_signo;
-  // What the kernel sends comes from the relay's old timers or its terminal, unless it is SIGIO.
-  const bool is_for_owner = info.si_code > 0 && (signal == SIGIO || signal == SIGURG);
-  const bool has_sender = names_sender(info) && info.si_pid != job().settings.supervisor;
-  if (is_runtime_signal(info) ||
-      (signal == SIGCHLD && (!has_sender || info.si_code == kChildNewsCode)))
-    return;
+uint64_t SignalHarvest::finish() {
+  if (outcome_ == Outcome::relay && !await_handover()) outcome_ = Outcome::dying;
+  if (outcome_ == Outcome::dying) read_signals_at_exit();
+  if (outcome_ == Outcome::stuck) {
+    pending_when_stuck_ = pending_signals(pid_) & kSignalsThatMerge;
+    plain_ |= pending_when_stuck_ & ~process_->raised;
+  }
+  Process& process = *std::exchange(process_, nullptr);
+  for (const siginfo_t& info : std::exchange(kept_, {})) {
+    // A SIGCONT during the rollback discards the clone's own copy, but would not discard ours.
+    if (!(stops_in_clone_ & bit_of(info.si_signo)) || is_serial(info.si_errno))
+      process.keep_queued(info);
+  }
+  if (!has_stopped_clone_) return plain_;
+  if (was_continued_) {
+    ::kill(clone_, SIGCONT);
+  } else {
+    drop_queued_stops(process);
+  }
+  return plain_ & ~bit_of(SIGSTOP);
+}
 
-  const JobLock lock;
-  Process* process = job().processes.find(relay);
-  if (!process) return;
-  // When a terminal is hung up, only the leader of its session is told.
-  const bool is_for_leader = process->has_session_keeper && info.si_code == SI_KERNEL &&
-                             (signal == SIGHUP || signal == SIGCONT);
-  if (!(has_sender || is_for_owner || is_for_leader) || has_own_copy(*process, info)) return;
-  if (!process->real_pid || process->is_ending() || process->is_outside || !has_sender)
-    return process->send(signal);
-  if (info.si_code == SI_USER || info.si_code == SI_TKILL) info.si_code = kRelayedUserCode;
-  await_wakeups();
-  sys(SYS_rt_sigqueueinfo, process->real_pid, signal, &info);
+// The reaper has taken the news of any stop meanwhile, but only a stopped tracee has a siginfo.
+std::optional<std::vector<siginfo_t>> SignalHarvest::finish_late() {
+  std::erase_if(traced_, is_dead_thread);
+  std::vector<pid_t> stopped;
+  for (const pid_t tid : traced_) {
+    siginfo_t info;
+    if (sys(SYS_ptrace, PTRACE_GETSIGINFO, tid, 0, &info) < 0) return std::nullopt;
+    if (info.si_code >> 8 != PTRACE_EVENT_EXIT) stopped.push_back(tid);
+  }
+  if (!stopped.empty()) {
+    send_threads_away(stopped);
+    if (await_handover()) return std::move(kept_);
+  }
+  return let_die(), std::nullopt;  // the reaper will tell of its end
+}
+
+bool SignalHarvest::let_die() {
+  std::erase_if(traced_, [](pid_t tid) {
+    return sys(SYS_ptrace, PTRACE_DETACH, tid, 0, 0) == 0 || is_dead_thread(tid);
+  });
+  return traced_.empty();
+}
+
+void drop_queued_stops(Process& process) {
+  for (QueuedSignal& queued : process.queued) {
+    if (queued.info.si_signo != SIGTSTP && !asks_for_terminal(queued.info.si_signo)) continue;
+    process.queued.remove(queued);
+    job().heap.destroy(queued);
+  }
 }
 
 // Only a tracer can see where a pending signal is from without taking it. The job's lock keeps the
