@@ -1,5 +1,6 @@
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
+#include "run/supervisor/threads.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -122,7 +123,8 @@ JobLock::JobLock() NO_LOCK_ANALYSIS {
     const pid_t holder = lock.holder();
     if (holder == 0 || holder == me) continue;
     woken_holders.wake_if_stopped(holder);
-    has_it = is_dead(holder) && take_job_lock_from(holder);
+    // The exit keeper may hold its death up until we have had the lock: see dying_processes.h.
+    has_it = (is_dead(holder) || are_all_threads_exiting(holder)) && take_job_lock_from(holder);
   }
   woken_holders.stop_again();
   abandon_job_if_failed();
