@@ -1,5 +1,11 @@
 #include "run/runtime/mm/mappings.h"
 
+#include <sys/socket.h>
+#include <sys/uio.h>
+
+#include <climits>
+
+#include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/stall.h"
@@ -166,10 +172,41 @@ long await_killed_mappers() {
   });
 }
 
+// Has the kernel read the pages that the call is going to send, if they are on the mount. One that
+// it waited for during the call might come only after the job's locks had gone.
+void touch_sent_pages(const SyscallArgs& call) {
+  const auto touch = [](const iovec& part) {
+    if (std::ranges::any_of(mappings_in(part.iov_base, part.iov_len), &Mapping::is_on_mount))
+      readable_bytes(part.iov_base, part.iov_len);
+  };
+  const auto touch_all = [&](const iovec* parts, size_t count) {
+    iovec part;
+    for (size_t i = 0; i < std::min<size_t>(count, IOV_MAX); i++) {
+      if (take_bytes(&part, parts + i, sizeof part) == 0) touch(part);
+    }
+  };
+  constexpr long kWithBuffer[] = {SYS_write, SYS_pwrite64, SYS_sendto, SYS_mq_timedsend};
+  constexpr long kWithParts[] = {SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_vmsplice};
+  auto* const second = reinterpret_cast<void*>(call.arguments[1]);
+  const auto third = static_cast<size_t>(call.arguments[2]);
+  const MayWaitOnMount waiting;
+  if (std::ranges::count(kWithBuffer, call.number) > 0) touch({second, third});
+  if (std::ranges::count(kWithParts, call.number) > 0)
+    touch_all(static_cast<const iovec*>(second), third);
+  const size_t messages =
+      call.number == SYS_sendmmsg ? std::min<size_t>(third, IOV_MAX) : call.number == SYS_sendmsg;
+  msghdr message;
+  for (size_t i = 0; i < messages; i++) {
+    if (take_bytes(&message, static_cast<const mmsghdr*>(second) + i, sizeof message) == 0)
+      touch_all(message.msg_iov, message.msg_iovlen);
+  }
+}
+
 // A load is no guess, which would fail with the job's locks. So a mapper makes one before it can
 // pass on what may be the next holder's bytes.
-long confirm_locks() {
+long confirm_locks(const SyscallArgs& call) {
   if (!mapping_summary().has_real_share_files || !job().locks.may_hold_any()) return 0;
+  touch_sent_pages(call);
   if (lease_table().read_on_mount_at <= job().locks.held_until) return 0;
   const Time asked_at = read_clock(CLOCK_BOOTTIME);
   for (const Mapping& mapping : all_mappings()) {
@@ -289,7 +326,7 @@ void note_told_of_loss(Ino file) {
 }
 
 long save_stores_before(const SyscallArgs& call) {
-  if (!only_looks(call) && call.number != SYS_rt_sigreturn) AHEAD_PASS(confirm_locks());
+  if (!only_looks(call) && call.number != SYS_rt_sigreturn) AHEAD_PASS(confirm_locks(call));
   if (job().lost_stores.killed_mappers > 0 &&
       (may_destroy(call) || may_overwrite(call) || ends_command_with_success(call)))
     AHEAD_PASS(await_killed_mappers());
