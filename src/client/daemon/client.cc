@@ -121,7 +121,6 @@ class Daemon final : public Client {
     engine_.leases().lost_pages().add(file, error, now.count());
   }
   void note_read_for_jobs() override { engine_.leases().note_read_on_mount(); }
-  GivenPages* given_pages() override { return engine_.leases().given_pages(); }
   void serve_job(Fd socket, pid_t peer) override {
     asio::post(io_, [this, socket = std::move(socket), peer]() mutable {
       jobs_.serve({io_, asio::local::stream_protocol(), socket.release()}, peer);

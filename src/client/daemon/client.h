@@ -19,7 +19,7 @@
 #include "fs/guess.h"
 #include "fs/mutation.h"
 #include "wire/local/cache_view.h"
-#include "wire/local/given_pages.h"
+#include "wire/local/lease_table.h"
 #include "wire/protocol/local.h"
 #include "wire/protocol/messages.h"
 
@@ -67,7 +67,6 @@ class Client {
   // Jobs can know by the time that it returns: see wire/local/lost_pages.h.
   virtual void note_lost_pages(Ino file, int error) = 0;
   virtual void note_read_for_jobs() = 0;  // see LeaseTable::read_on_mount_at
-  virtual GivenPages* given_pages() = 0;  // null if there was no memory for it
   // A connection from one of this user's processes, `peer`, to a shared host's socket.
   virtual void serve_job(Fd socket, pid_t peer) = 0;
 

@@ -13,7 +13,6 @@
 #include "client/fetch/fetcher.h"
 #include "client/link/lease_holder.h"
 #include "client/link/link.h"
-#include "wire/local/given_pages.h"
 #include "wire/local/lease_table.h"
 
 namespace ahead::client {
@@ -34,11 +33,8 @@ class Leases {
   // Whether the guesses are sure to be right at this moment. The mount then relies on them.
   bool use(std::span<const Guess> guesses);
   bool are_on() const { return uses_ != nullptr; }
-  // All that jobs may write: the LeaseUses and the GivenPages. -1 and null if it could not be made.
+  // All that jobs may write: the LeaseUses. -1 if it could not be made.
   int uses_fd() const { return uses_file_.get(); }
-  GivenPages* given_pages() const {
-    return shared_ ? reinterpret_cast<GivenPages*>(shared_ + GivenPages::kOffset) : nullptr;
-  }
   LeaseReader new_reader();
 
   void welcomed(const Welcome& welcome);
@@ -97,7 +93,7 @@ class Leases {
   decltype(LeaseTable::unsaved)::Counts unsaved_counts_{};
   decltype(LeaseTable::mapped)::Counts mapped_counts_{};
   const LeaseView view_;
-  static constexpr size_t kSharedBytes = GivenPages::kOffset + sizeof(GivenPages);
+  static constexpr size_t kSharedBytes = sizeof(LeaseUses);
   Fd uses_file_;
   char* shared_ = nullptr;
   LeaseUses* uses_ = nullptr;

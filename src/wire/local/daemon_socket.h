@@ -22,7 +22,7 @@ class DaemonSocket {
   static bool has_gone(const Error& error);
   // The file to map for a CacheView, as a new description. Needs a JobWelcome to have come.
   Result<Fd> open_index() const;
-  // The same for the LeaseUses and GivenPages. It gives the index if the daemon has passed none.
+  // The same for the LeaseUses. It gives the index if the daemon has passed none.
   Result<Fd> open_lease_uses() const;
   // Needs JobWelcome::exit_ticket to be set.
   const Fd& exit_file() const { return passed_.back(); }
