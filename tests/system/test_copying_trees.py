@@ -155,3 +155,15 @@ def test_a_colleagues_private_socket_or_fifo_does_not_stop_a_clone(lab, root, mo
     bob.plain("cp -a --no-preserve=owner golden work/copy")
     ahead("clone golden work/clone --skip-unreadable", bob.mount)
     assert bob.plain("cat work/clone/file").output == "text\n"
+
+
+@needs_root
+def test_a_clone_that_root_makes_keeps_the_owners(lab, root):  # noqa: F811
+    """P81, P111. As `cp -a` does. That is how a project of several owners comes back from a snapshot."""
+    root.plain("""mkdir -p project/shared; cd project; echo text >shared/tool; ln shared/tool twin; ln -s twin link; mkfifo pipe
+                  echo secret >private; chown -hR 2001:500 .; chown 2002:501 private; chmod 600 private; chmod 6755 twin
+                  chmod 2770 shared; setfacl -m u:2003:r private; echo text >roots""")
+    ahead(f"snapshot create {lab.folder} / good")
+    root.plain(f"{BIN}/ahead clone .snapshot/good/project again")
+    picture = "find . -printf '%p %y %m %U:%G %n %T@\\n' | sort; getfacl -n private"
+    assert root.plain(f"cd again; {picture}").output == root.plain(f"cd project; {picture}").output

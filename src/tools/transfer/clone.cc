@@ -144,6 +144,7 @@ class Cloner {
     std::string_view name;
     std::string path;
     Ino made{};
+    std::optional<uint32_t> owner;  // in the end, if that is not its maker
     uint32_t gid = 0;
     bool passes_on_gid = false;
     uint32_t mode = 0;            // in the end
@@ -169,8 +170,8 @@ class Cloner {
     }
   }
 
-  // As `cp -a` would for a user other than root: the copy is the user's, and keeps its group where
-  // the user is in that.
+  // As `cp -a` would: the copy is the user's, and keeps its group where the user is in that. Root's
+  // copy keeps both, but gets its owner and set-id bits only from finish().
   Status make_one(Conveyor& conveyor, const Entry& folder, Entry& entry) {
     const Inode& source = *entry.source;
     const Identity& user = conveyor.welcome().user;
@@ -195,6 +196,8 @@ class Cloner {
     if (!source.is_folder() && (source.uid != user.uid || source.gid != entry.gid))
       mode &= ~(S_ISUID | S_ISGID);
     entry.mode = source.is_folder() ? source.mode | (mode & S_ISGID) : mode;
+    if (user.is_root() && source.uid != user.uid)
+      entry.owner = source.uid, entry.mode = source.mode;
     if (source.has_xattrs) conveyor.charge(kMaxXattrBytes / kXattrBytesCopiedPerWork);
     AHEAD_TRY(conveyor.add({.verb = Verb::create,
                             .flags = Mutation::kCopies,
@@ -240,8 +243,10 @@ class Cloner {
       const Inode& listed = *entry->source;
       if (Inode now; refused->contains(listed.ino) ||
                      !conveyor.cache().find_inode(listed.ino, now) ||
-                     now.access_version != listed.access_version)
+                     now.access_version != listed.access_version) {
         entry->mode &= S_IRWXU;
+        entry->owner.reset();
+      }
     }
     return {};
   }
@@ -256,12 +261,15 @@ class Cloner {
       AHEAD_TRY(conveyor.add(setting_of_list(entry.made, kind, tree_.list_of(source, kind)),
                              entry.path, source));
     }
-    if (!source.is_folder() && entry.lists.empty() && entry.mode == source.mode) return {};
+    if (!source.is_folder() && entry.lists.empty() && entry.mode == source.mode && !entry.owner)
+      return {};
+    const uint32_t owner = entry.owner ? uint32_t{Mutation::kSetUid} : 0;
     const uint32_t times = source.is_folder() ? Mutation::kSetAtime | Mutation::kSetMtime : 0;
     return conveyor.add({.verb = Verb::set_attributes,
-                         .flags = Mutation::kSetMode | times,
+                         .flags = Mutation::kSetMode | times | owner,
                          .ino = entry.made,
                          .mode = entry.mode,
+                         .uid = entry.owner.value_or(0),
                          .atime = source.atime,
                          .mtime = source.mtime},
                         entry.path, source);
