@@ -60,6 +60,24 @@ def test_a_replaced_file_gets_the_attributes_of_its_source_over_its_own(lab, hos
     assert has == {"user.both": b"new", "user.added": b"new", **own}
 
 
+@pytest.mark.parametrize("verb", ["import", "export"])
+def test_a_name_does_not_lose_its_own_attributes_by_becoming_a_hard_link(lab, host, verb):
+    """P54. The source's two names are one file, and the copy's are two."""
+    alice, inside, outside = Login(host, ALICE), host.mount / "tree", lab.scratch / "tree"
+    source, copy = (inside, outside) if verb == "export" else (outside, inside)
+    alice.plain(f"mkdir {source} {copy}; echo new >{source}/a; ln {source}/a {source}/b")
+    alice.plain(f"cd {copy}; for name in a b; do echo old >$name; setfattr -n user.of-$name -v mine $name; done")
+    assert "would lose its extended attribute" in alice.plain(f"ahead {verb} {source} {copy} --overwrite", status=1).errors
+    assert [os.listxattr(copy / name) for name in "ab"] == [["user.of-a"], ["user.of-b"]]
+
+    # What both names have is kept, also when the bytes change again.
+    alice.plain(f"cd {copy}; for name in a b; do setfattr -x user.of-$name $name; setfattr -n user.both -v mine $name; done")
+    for text in "new", "newer":
+        alice.plain(f"echo {text} >{source}/a; ahead {verb} {source} {copy} --overwrite")
+        assert (copy / "a").samefile(copy / "b") and os.listxattr(copy / "b") == ["user.both"]
+        assert (copy / "b").read_text() == f"{text}\n"
+
+
 @trigger("import", "export")
 def test_a_mirror_that_puts_off_deleting_does_not_open_what_it_would_delete(lab, host, case):
     """P54. Bob could never read the salaries. One file elsewhere, which Alice cannot read, stops all deleting."""

@@ -184,6 +184,7 @@ class Pass {
     const auto first = first_links_.find(link_key(name.source, name.folder));
     if (first == first_links_.end()) return {};
     if (!name.old) return to_.link(name.folder, name.source.name(), first->second);
+    if (!options_.mirror) AHEAD_TRY(linked_xattrs_.check(name.source, first->second, *name.old));
     name.is_link = true;
     name.copy = first->second;
     name.copy.path = name.folder.path_of(new_staging_name(name.source));
@@ -468,10 +469,6 @@ class Pass {
     return {};
   }
 
-  static Result<Xattrs> xattrs_of(Tree& tree, const TreeEntry& entry) {
-    return entry.inode.has_xattrs && !entry.inode.is_symlink() ? tree.xattrs_of(entry) : Xattrs{};
-  }
-
   void leave_out(const std::string& what, const TreeEntry& source) {
     LeftOut& omitted = report_.left_out[what];
     if (omitted.entries++ == 0) omitted.first_path = source.path;
@@ -508,6 +505,7 @@ class Pass {
     if (options_.verify_only) {
       return same ? Status() : Error{EIO, pair.copy.path + ": its attributes differ"};
     }
+    if (same_xattrs) linked_xattrs_.note(pair.source, pair.copy, merged);
     if (same && !pair.is_new && !written && !has.is_folder()) return {};
     if (!user_.owns(has)) return Error{EPERM, pair.copy.path + ": it belongs to another user"};
     if (!options_.overwrite && !pair.is_new && lets_more_people_in(pair.copy, attained)) {
@@ -523,6 +521,7 @@ class Pass {
       AHEAD_TRY(to_.insist_on_rights(pair.copy));
     if (!same && !pair.is_new) announce("update", pair.copy);
     if (!same_xattrs) AHEAD_TRY(rights_.set_xattrs(pair.copy, merged));
+    linked_xattrs_.note(pair.source, pair.copy, merged);
     return rights_.give_rights(pair.copy, attained);
   }
 
@@ -532,6 +531,7 @@ class Pass {
   const Identity user_ = to_.user();
   const TransferOptions options_;
   CopyRights rights_{to_, options_.overwrite};
+  LinkedXattrs linked_xattrs_{from_, to_};
   SourceWalls walls_{from_};
   Progress& progress_ = task_.progress;
   TransferReport report_;
