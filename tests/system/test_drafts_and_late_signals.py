@@ -101,7 +101,6 @@ def test_a_program_that_sets_a_handler_and_computes_gets_its_signal_after_a_roll
         assert job.communicate(timeout=60)[0] == b"stopped\n"
 
 
-@pytest.mark.known_bug("reout5", controls=("control",))
 @ahead_or_waiting
 def test_a_script_that_ignores_failed_output_outlasts_a_terminal_that_stalls_and_is_closed(lab, flags):
     """P16, P23. As when ssh loses its connection, the terminal takes nothing for a while, and then goes."""

@@ -53,7 +53,11 @@ void note_broken(int fd, FileId stream, Position from, const std::deque<std::str
     for (const std::string& piece : lost) copied.lost_bytes += piece.size();
     was_full = copied.lost_bytes > room;
   }
-  if (!was_full) return;
+  // How much a terminal would have taken depends on when its reader last read. One that hangs up
+  // drops that, and tells no writer.
+  pollfd state{.fd = fd};
+  if (!was_full || (S_ISCHR(status.st_mode) && ::poll(&state, 1, 0) > 0 && state.revents & POLLHUP))
+    return;
   copied.lost_bits |= job().streams.bit_of(stream);
   if (copied.first_lost == 0) copied.first_lost = from;
 }
