@@ -7,7 +7,6 @@ from harness.terminal import CONTROL_Z, Terminal
 from stream_rig import AHEAD
 
 
-@pytest.mark.known_bug("recheck4", controls=["waiting", "control"])
 @pytest.mark.parametrize("script", [f"exec {AHEAD} run -- %s", f"{AHEAD} run -- %s; :",
                                     f"exec {AHEAD} run --wait -- %s", "exec %s"],
                          ids=["job", "script", "waiting", "control"])

@@ -40,7 +40,6 @@ def test_its_job_ends_with_it(lab, launcher, is_asked):
         terminal.expect("Done")
 
 
-@pytest.mark.known_bug("recheck1", controls=["no-stop", "control"], race=True)
 @LAUNCHERS
 def test_its_job_runs_on_with_it(lab, launcher, is_asked):
     """P1."""

@@ -8,10 +8,9 @@ TIMER = ("import os, sys; used = os.wait4(os.spawnv(os.P_NOWAIT, sys.argv[1], sy
          "print(used.ru_utime, used.ru_maxrss)")
 
 
-@pytest.mark.known_bug("novice2", controls=("control",))
 @pytest.mark.parametrize("flag", ["", "--wait"], ids=["job", "control"])
 def test_the_usage_of_ahead_run_includes_that_of_its_command(lab, flag):
-    """P1, P104. The command is the supervisor's child, and `ahead run` ends without having reaped the supervisor."""
+    """P1, P104. The command is the supervisor's child, so `ahead run` must reap the supervisor."""
     job = lab.client("office").plain(f"{PYTHON} -c '{TIMER}' {BIN}/ahead run {flag} -- {PYTHON} -c '{WORK}'")
     seconds, kibibytes = map(float, job.output.split())
     assert seconds > 0.9 and kibibytes > 150_000

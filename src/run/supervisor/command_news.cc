@@ -1,14 +1,13 @@
 #include "run/supervisor/command_news.h"
 
 #include <fcntl.h>
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include "base/durable.h"
 #include "base/fd.h"
 #include "run/supervisor/start/command_group.h"
+#include "run/supervisor/start/command_stop.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -29,22 +28,27 @@ std::vector<pid_t> running_pids() {
   return pids;
 }
 
-struct Stop {
-  pid_t command = 0;  // unless it runs
-  int signal = 0;
-};
+// A vfork parent, as make is for each recipe, takes no signal until its child has called execve. In
+// a job that child may stop first, while it waits for its program.
+const Process* stopped_for_command() REQUIRES_JOB_LOCK {
+  const Process* const first = job().first_process;
+  if (!first || first->is_stopped) return first;
+  const Process* found = nullptr;
+  if (first->borrowers == 0 || first->state != Process::State::running) return found;
+  job().processes.for_each([&](const Process& one) {
+    if (one.spawning && one.lender == first && one.is_stopped) found = &one;
+  });
+  return found;
+}
 
-Stop look_at_command() {
+void publish_end() {
   const JobLock lock;
   publish_command();
   const Process* const first = job().first_process;
-  return first && first->is_stopped ? Stop{first->real_pid, WSTOPSIG(first->job_status)} : Stop{};
-}
-
-// A stopped `ahead run` reads nothing, and its socket must keep room for the status.
-bool has_read_all(int front) {
-  int unread = 0;
-  return ::ioctl(front, SIOCOUTQ, &unread) == 0 && unread == 0;
+  const bool has_ended = !first || first->state != Process::State::running;
+  if (!stopped_for_command()) command_stop().note_running();
+  command_stop().set_stands_in(has_ended &&
+                               !(first && first->dispositions.ignored & bit_of(SIGTSTP)));
 }
 
 bool tell(int front, CommandNews news) {
@@ -57,8 +61,17 @@ void publish_command() {
   const Process* const first = job().first_process;
   const bool leads = first && first->group == first->pid;
   command_group().set_command(first ? first->real_pid : 0,
-                              leads ? job().processes.groups.real(first->group) : 0,
-                              first && first->dispositions.ignored & bit_of(SIGTSTP));
+                              leads ? job().processes.groups.real(first->group) : 0);
+  if (first && first->state == Process::State::running) command_stop().set_stands_in(false);
+}
+
+void publish_stop_of(const Process& process) {
+  const Process* const first = job().first_process;
+  if (!first || (&process != first && process.lender != first)) return;
+  publish_command();
+  const Process* const stopped = stopped_for_command();
+  if (!stopped) return command_stop().note_running();
+  command_stop().note_stopped(stopped->real_pid, WSTOPSIG(stopped->job_status));
 }
 
 CommandReporter::CommandReporter(const std::vector<InheritedStream>& streams) {
@@ -68,15 +81,10 @@ CommandReporter::CommandReporter(const std::vector<InheritedStream>& streams) {
 }
 
 void CommandReporter::report_to(int front) {
-  const auto [command, signal] = look_at_command();
-  using enum CommandNews::Kind;
-  const bool will_continue = command_group().will_continue_after(signal);
-  const bool stays = stop_.is_confirmed(command && !will_continue);
-  if (command && has_read_all(front))
-    tell(front, {will_continue ? awaits_terminal : stays ? has_stopped : seems_stopped, command});
+  publish_end();
   for (Stream& stream : streams_) {
     if (stream.fd >= 0 && stream.closing.is_confirmed(!is_open_in_job(stream)) &&
-        tell(front, {has_closed, stream.fd}))
+        tell(front, {stream.fd}))
       stream.fd = -1;
   }
 }

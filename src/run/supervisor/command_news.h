@@ -1,5 +1,5 @@
-// Whoever started `ahead run` takes it for the command. So it must stop when the command does, and
-// close what the job has closed. The supervisor tells it of both, once they cannot be undone.
+// Whoever started `ahead run` takes it for the command. So it must stop when the command does (see
+// start/command_stop.h), and close what the job has closed, once that cannot be undone.
 #pragma once
 
 #include <optional>
@@ -11,17 +11,13 @@ namespace ahead::run {
 
 // From the supervisor to `ahead run`, which tells messages by their size.
 struct alignas(16) CommandNews {
-  enum class Kind : int {
-    awaits_terminal,  // stopped until the scout lends it that
-    seems_stopped,    // unconfirmed
-    has_stopped,
-    has_closed
-  } kind;
-  int subject;  // the command's real pid, or a descriptor of `ahead run`
+  int closed;  // a descriptor of `ahead run`
 };
 
 // Tells the CommandGroup which real process the command is now.
 void publish_command() REQUIRES_JOB_LOCK;
+// After the kernel has told of a stop, a continuation or the end of any process.
+void publish_stop_of(const Process& process) REQUIRES_JOB_LOCK;
 
 class CommandReporter {
  public:
@@ -50,7 +46,6 @@ class CommandReporter {
   static bool is_open_in_job(Stream& stream);
 
   std::vector<Stream> streams_;
-  Sighting stop_;
 };
 
 }  // namespace ahead::run

@@ -44,10 +44,36 @@ std::optional<signalfd_siginfo> take_pending(const sigset_t& set) {
                           .ssi_int = info.si_int};
 }
 
-void let_pending_act(int signal) {
-  const sigset_t set = set_of({signal});
-  ::pthread_sigmask(SIG_UNBLOCK, &set, nullptr);
-  ::pthread_sigmask(SIG_BLOCK, &set, nullptr);
+bool is_any_stop_pending() {
+  return is_pending(SIGTSTP) || is_pending(SIGTTIN) || is_pending(SIGTTOU);
+}
+
+void raise_stop(int signal) {
+  const sigset_t stop = set_of({signal});
+  ::pthread_sigmask(SIG_BLOCK, &stop, nullptr);
+  ::signal(signal, SIG_DFL);
+  ::raise(signal);
+}
+
+// If the signal were unblocked and blocked again, a `kill -TSTP` that follows `bg` would act in
+// between. The kernel takes a thread's own signals before those of its process, lowest first. So it
+// takes the stop, and then the marker, whose handler blocks all the rest.
+void let_raised_stop_act(int signal) {
+  const int marker = SIGRTMAX;
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  sigfillset(&action.sa_mask);
+  ::sigaction(marker, &action, nullptr);
+  sigset_t others = action.sa_mask;
+  sigdelset(&others, signal);
+  sigdelset(&others, marker);
+  if (::raise(marker) == 0) {
+    ::sigsuspend(&others);
+  } else {  // the user has too many signals queued
+    const sigset_t stop = set_of({signal});
+    ::pthread_sigmask(SIG_UNBLOCK, &stop, nullptr);
+    ::pthread_sigmask(SIG_BLOCK, &stop, nullptr);
+  }
 }
 
 }  // namespace ahead::run

@@ -18,6 +18,8 @@ bool is_stopped(pid_t pid);
 bool is_still_stopped(pid_t pid);
 
 inline bool asks_for_terminal(int signal) { return signal == SIGTTIN || signal == SIGTTOU; }
+// The stop signals that can be caught.
+inline bool is_terminal_stop(int signal) { return signal == SIGTSTP || asks_for_terminal(signal); }
 // What a terminal sends for a key, or for a new size.
 inline bool is_for_foreground(int signal) {
   return signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP || signal == SIGWINCH;
@@ -28,6 +30,11 @@ sigset_t set_of(std::initializer_list<int> signals);
 // begun to send it to the caller's group.
 bool is_pending(int signal);
 std::optional<signalfd_siginfo> take_pending(const sigset_t& set);
-void let_pending_act(int signal);
+bool is_any_stop_pending();
+// Sends the calling thread a stop signal, which is left blocked and has its default action.
+void raise_stop(int signal);
+// Returns once the process has been continued, or at once if a SIGCONT has cancelled that signal.
+// No stop signal from anybody else acts meanwhile.
+void let_raised_stop_act(int signal);
 
 }  // namespace ahead::run

@@ -6,6 +6,7 @@
 #include "run/supervisor/batches/dates.h"
 #include "run/supervisor/batches/rechecks.h"
 #include "run/supervisor/record_rules.h"
+#include "run/supervisor/start/command_group.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -170,7 +171,7 @@ void Releaser::retire(const BatchRange& range) {
   for (const Sink::Staged& staged : abandoned) remove_staged(staged);
   outside_.when_drained([this, status, all_ended] {
     events_.progressed();
-    if (all_ended) events_.job_ended();
+    if (all_ended) command_group().note_end_of_job(), events_.job_ended();
     if (status) events_.command_ended(*status);
   });
 }

@@ -14,13 +14,14 @@
 #include "base/durable.h"
 #include "run/supervisor/start/dead_holder.h"
 #include "run/supervisor/start/notice.h"
+#include "run/supervisor/stops.h"
 #include "wire/local/temp_folder.h"
 
 namespace ahead::run {
 
 namespace {
 
-bool is_stopped(pid_t child) {
+bool has_news_of_stop(pid_t child) {
   siginfo_t info{};
   return ::waitid(P_PID, child, &info, WSTOPPED | WNOWAIT | WNOHANG) == 0 && info.si_pid != 0;
 }
@@ -31,7 +32,7 @@ class WokenHolders {
  public:
   void wake_if_stopped(pid_t holder) {
     const std::lock_guard lock(mutex_);
-    if (!is_stopped(holder) || job().lock.holder() != holder) return;
+    if (!has_news_of_stop(holder) || job().lock.holder() != holder) return;
     woken_.push_back(holder);
     has_any_ = true;
     ::kill(holder, SIGCONT);
@@ -74,6 +75,23 @@ bool kill_children_of(pid_t parent, std::set<pid_t>& killed) {
 void kill_descendants() {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   for (std::set<pid_t> killed; kill_children_of(::getpid(), killed);) continue;
+}
+
+// A process's use of the processor and of memory counts for its parent only once that has reaped
+// it. What is left of the job would die with us in any case.
+void reap_children() {
+  constexpr Time kPatience = 3 * kSecond;  // one may be stuck in a call on some mount
+  const timespec moment = to_span(kMillisecond);
+  const sigset_t news = set_of({SIGCHLD});
+  for (const pid_t child : children_of(::getpid())) {
+    // The reaper's thread may have freed that pid since.
+    if (!is_dead(child)) ::kill(child, SIGKILL);
+  }
+  for (const Time end = read_clock() + kPatience; read_clock() < end;) {
+    const pid_t reaped = ::waitpid(-1, nullptr, WNOHANG);
+    if (reaped < 0) return;
+    if (reaped == 0) ::sigtimedwait(&news, nullptr, &moment);
+  }
 }
 
 }  // namespace
@@ -158,6 +176,7 @@ void end_supervisor(int status) {
     const StagingFolder& staging = job().local.staging[i];
     if (staging.mount_id != 0) remove_staging_folder(staging.path);
   }
+  if (status == 0) reap_children();
   ::_exit(status);
 }
 

@@ -12,6 +12,7 @@
 
 #include "base/limits.h"
 #include "run/supervisor/start/command_group.h"
+#include "run/supervisor/start/command_stop.h"
 #include "run/supervisor/stops.h"
 
 namespace ahead::run {
@@ -21,8 +22,10 @@ namespace {
 constexpr size_t kWindowBytes = 4 * kMiB;
 // What the kernel's pseudo-terminal holds at most, and so what Ctrl-C discards on any other.
 constexpr size_t kKernelBytes = 68 * kKiB;
-// For the rest of a mark, for the foreground, and for a pager to tidy the screen after Ctrl-Z.
+// For the rest of a mark, for the foreground, and for the echo of Ctrl-Z.
 constexpr Time kMoment = 100 * kMillisecond;
+// For the screen to take what a pager has written just before it stopped.
+constexpr Time kLongestTidying = kSecond;
 
 bool is_told_to_end() {
   sigset_t pending;
@@ -51,8 +54,8 @@ Status Copier::start(pid_t group, std::string keys) {
   return {};
 }
 
-void Copier::stop_like(pid_t command) {
-  said_to_be_stopped_ = command;
+void Copier::follow_command() {
+  has_news_of_stop_ = true;
   ::eventfd_write(wake_.get(), 1);
 }
 
@@ -76,8 +79,8 @@ void Copier::run() {
       queue_.give_up_marks();
       while (read_notices()) continue;
     }
-    follow_stop();
-    if (suspend_at_ && read_clock() >= suspend_at_) suspend();
+    if (has_news_of_stop_.exchange(false) && command_stop().signal()) plan_suspension();
+    if (is_ready_to_suspend()) suspend();
     if (!has_screen_) take_screen_if_ours();
     show_next();
     const FromCopier progress = queue_.progress();
@@ -195,17 +198,22 @@ void Copier::hear_signal() {
   signalfd_siginfo info;
   if (::read(signals_.get(), &info, sizeof info) != sizeof info) return;
   const auto sender = static_cast<pid_t>(info.ssi_pid);
+  if (sender == ::getpid()) return;  // a stop that follow() has thought better of
+  const bool is_from_leader = sender == group_;
   const bool continues_group = info.ssi_signo == SIGCONT && suspend_at_;
-  if (info.ssi_code != SI_KERNEL && sender != group_ && !continues_group)
+  if (info.ssi_code != SI_KERNEL && !is_from_leader && !continues_group &&
+      !CommandStop::is_from_parent(info))
     command_group().signal_command(static_cast<int>(info.ssi_signo));
   if (info.ssi_signo == SIGWINCH) Screen::copy_size_to(ends_.master.get());
   if (info.ssi_signo == SIGTSTP) {
-    suspend_at_ = read_clock() + kMoment;
-    stops_group_ = sender == group_;
+    has_had_stop_ = true;
+    stops_script_ |= is_from_leader && info.ssi_int;
+    stands_in_ = command_stop().stands_in();
+    if (stops_script_ || stands_in_) plan_suspension();
   }
   if (info.ssi_signo != SIGCONT) return;
   take_screen_if_ours();
-  if (std::exchange(suspend_at_, 0)) continue_command();
+  if (continues_group && !CommandStop::is_from_parent(info)) continue_command();
 }
 
 void Copier::show_next() {
@@ -221,29 +229,45 @@ void Copier::show_next() {
   });
 }
 
-void Copier::follow_stop() {
-  const pid_t command = said_to_be_stopped_.exchange(0);
-  if (!command || !has_screen_ || !is_still_stopped(command)) return;
-  stopped_group_ = ::getpgid(command);
-  if (suspend_at_) return;
-  suspend_at_ = read_clock() + kMoment;
-  stops_group_ = true;
+void Copier::plan_suspension() {
+  if (!suspend_at_) suspend_at_ = read_clock() + kMoment;
+}
+
+bool Copier::is_ready_to_suspend() {
+  const Time now = read_clock();
+  if (!suspend_at_ || now < suspend_at_) return false;
+  if (has_read_all_ || queue_.ready_bytes() > kKernelBytes) return true;  // it is no pager
+  while (queue_.ready_bytes() <= kKernelBytes && read_supervisor()) continue;
+  empty_terminal();
+  return (!is_writing_ && queue_.ready_bytes() == 0) || now >= suspend_at_ + kLongestTidying;
 }
 
 void Copier::continue_command() {
+  suspend_at_ = 0;
+  has_had_stop_ = stops_script_ = stands_in_ = false;
+  const pid_t command = command_group().command(), own = command ? ::getpgid(command) : 0;
   ::kill(-group_, SIGCONT);
-  if (const pid_t own = std::exchange(stopped_group_, 0); own > 1 && own != group_)
-    ::kill(-own, SIGCONT);
+  if (own > 1 && own != group_) ::kill(-own, SIGCONT);
 }
 
 void Copier::suspend() {
   suspend_at_ = 0;
-  screen_.restore();
-  ::kill(stops_group_ ? 0 : ::getpid(), SIGTSTP);
-  let_pending_act(SIGTSTP);
-  take_pending(set_of({SIGCONT}));
+  const int reason = command_stop().signal();
+  const bool is_certain = stops_script_ || stands_in_;
+  if (!is_certain && !reason) return;
+  if (has_screen_) screen_.restore();
+  if (is_certain) {
+    // The user's shell may continue us as soon as the script has stopped, so our own comes first.
+    raise_stop(SIGTSTP);
+    if (stops_script_) ::kill(0, SIGTSTP);
+    let_raised_stop_act(SIGTSTP);
+  }
+  if (!is_certain && !command_stop().follow()) return take_screen_if_ours();
+  const std::optional<signalfd_siginfo> ending = take_pending(set_of({SIGCONT}));
   take_screen_if_ours();
-  continue_command();
+  if (ending && CommandStop::is_from_parent(*ending)) return;
+  // Where no shell could continue us the kernel drops the stop, as it would have the command's.
+  if (ending || is_pending(SIGTSTP) || has_had_stop_ || reason != SIGSTOP) continue_command();
 }
 
 void Copier::take_screen_if_ours() {

@@ -29,8 +29,8 @@ class Copier {
   // `group` is the one that the command starts in. It is continued whenever we are. `keys`
   // are typed first.
   Status start(pid_t group, std::string keys);
-  // See OwnTerminal::stop_like().
-  void stop_like(pid_t command);
+  // See OwnTerminal::follow_command().
+  void follow_command();
   // Shows the rest. If the user has asked for the end, or does so
   // meanwhile, it gives up once the screen has taken nothing for a second.
   void finish(bool is_asked_for);
@@ -46,7 +46,8 @@ class Copier {
   bool read_notices();
   void hear_signal();
   void show_next();
-  void follow_stop();
+  void plan_suspension();
+  bool is_ready_to_suspend();
   void suspend();
   void continue_command();
   void take_screen_if_ours();
@@ -66,9 +67,10 @@ class Copier {
   uint64_t bytes_read_ = 0;  // from the terminal
   Time last_read_ = 0;
   Time suspend_at_ = 0;
-  bool stops_group_ = false;  // that is for Ctrl-Z, which also stops a script that waits for us
-  std::atomic<pid_t> said_to_be_stopped_ = 0;
-  pid_t stopped_group_ = 0;  // the command's, which may have left `group_`
+  bool has_had_stop_ = false;  // the command's group has had a SIGTSTP since it was last continued
+  bool stops_script_ = false;  // which is to stop the user's group, whatever the command does
+  bool stands_in_ = false;     // or to stop us, in the place of a command that has ended
+  std::atomic<bool> has_news_of_stop_ = false;
   Worker writer_{Worker::Start::later};
   std::atomic<bool> is_writing_ = false, is_finishing_ = false;
   std::atomic<uint64_t> writes_ = 0;

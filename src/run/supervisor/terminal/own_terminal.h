@@ -39,8 +39,8 @@ class OwnTerminal {
 
   // Whether the command has been sent the same signal, by the terminal.
   bool has_reached_command(const signalfd_siginfo& info) const;
-  // Gives the user's shell its terminal back if we have it, and that process is stopped.
-  void stop_like(pid_t command) const;
+  // Gives the user's shell its terminal back and stops, if the command is stopped.
+  void follow_command() const;
   // Shows the rest, and hangs up. See Copier::finish().
   void close(bool is_asked_for);
 
