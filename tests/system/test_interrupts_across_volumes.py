@@ -49,3 +49,20 @@ def test_a_write_from_before_control_c_outlasts_a_failover_unless_it_would_overw
     bob.plain(colleague)
     ann.link("--heal"), terminal.expect("ready> "), terminal.type("exit\n"), os.waitpid(terminal.pid, 0)
     assert bob.plain("cat result").output == kept + "\n"
+
+
+def test_a_write_to_a_stale_copy_goes_with_all_that_follows_it_if_control_c_and_a_failover_drop_it(lab):
+    """P1, P3. The new sequencer cannot tell whether the colleague wrote before the key or after it."""
+    ann, bob = lab.client("ann", "20ms"), lab.client("bob")
+    ann.plain("echo old >result; echo text >header; cat result header")
+    (program := lab.scratch / "writer.py").write_text(WRITER.replace("time.sleep", 'print("written"), time.sleep'))
+    terminal = Terminal([str(BIN / "ahead"), "shell", "bash", "--norc"], ann.mount, {"PS1": "ready> ", "HISTFILE": "/dev/null"})
+    terminal.expect("ready> ")
+    terminal.type(f"{PYTHON} {program} .\n", "opened\r"), terminal.type("\n", "read\r")
+    eventually(lambda: has_no_batches(ann))
+    ann.link("--cut"), bob.plain("printf bob 1<>result"), terminal.type("\n")
+    eventually(lambda: not has_no_batches(ann))
+    terminal.type(CONTROL_C), lab.server(1, "kill"), lab.server(1, "start")
+    ann.link("--heal"), terminal.expect("ready> "), terminal.type("exit\n"), os.waitpid(terminal.pid, 0)
+    kept = bob.plain("cat result").output
+    assert kept == "new\n" or (kept == "bob\n" and "written" not in terminal.transcript)
