@@ -1,5 +1,6 @@
 """`ahead run` and `ahead shell` are stopped exactly when their command is."""
 import contextlib
+import ctypes
 import os
 import signal
 import subprocess
@@ -119,6 +120,27 @@ def test_quick_stops_and_continuations_leave_both_in_the_same_state(lab, launche
             else:
                 eventually(lambda: is_at_rest(job.pid) and not is_stopped(job.pid) and not is_stopped(command))
             os.killpg(job.pid, signal.SIGCONT), assert_echo(job)
+
+
+@pytest.mark.known_bug("continue1", controls=["control"])
+@pytest.mark.parametrize("is_late", [True, False], ids=["late", "control"])
+def test_a_sigcont_for_ahead_run_alone_continues_a_command_that_it_has_not_yet_followed(lab, is_late):
+    """P25. A debugger holds `ahead run`, as if it had no core, while the SIGCONT merges with one for its group."""
+    seize, interrupt, detach = 0x4206, 0x4207, 17
+    with echoing(lab, [AHEAD, "run", "--"]) as (job, command):
+        def ptrace(request):
+            if ctypes.CDLL(None).ptrace(request, job.pid, None, None) < 0:
+                pytest.skip("ptrace is forbidden")
+
+        if is_late:
+            ptrace(seize), ptrace(interrupt), os.waitpid(job.pid, 0)
+        os.killpg(job.pid, signal.SIGCONT), os.kill(command, signal.SIGSTOP), eventually(lambda: is_stopped(command))
+        if not is_late:
+            await_stop(job)
+        job.send_signal(signal.SIGCONT)
+        if is_late:
+            ptrace(detach)
+        eventually(lambda: not is_stopped(command), 3 if is_late else 60)
 
 
 @AT_A_PROMPT

@@ -14,3 +14,13 @@ def test_the_usage_of_ahead_run_includes_that_of_its_command(lab, flag):
     job = lab.client("office").plain(f"{PYTHON} -c '{TIMER}' {BIN}/ahead run {flag} -- {PYTHON} -c '{WORK}'")
     seconds, kibibytes = map(float, job.output.split())
     assert seconds > 0.9 and kibibytes > 150_000
+
+
+@pytest.mark.known_bug("novice2", controls=("control",))
+@pytest.mark.parametrize("flag", ["", "--wait"], ids=["job", "control"])
+def test_it_does_so_if_a_process_outlives_the_command(lab, flag):
+    """P1, P104. The supervisor stays for that process."""
+    (lab.scratch / "script").write_text(f"{PYTHON} -c '{WORK}'; sleep 10 >/dev/null 2>&1 &")
+    job = lab.client("office").plain(f"{PYTHON} -c '{TIMER}' {BIN}/ahead run {flag} -- sh {lab.scratch}/script")
+    seconds, kibibytes = map(float, job.output.split())
+    assert seconds > 0.9 and kibibytes > 150_000

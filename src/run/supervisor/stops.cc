@@ -44,8 +44,14 @@ std::optional<signalfd_siginfo> take_pending(const sigset_t& set) {
                           .ssi_int = info.si_int};
 }
 
-bool is_any_stop_pending() {
-  return is_pending(SIGTSTP) || is_pending(SIGTTIN) || is_pending(SIGTTOU);
+int pending_job_control() {
+  await_signals_to_group();
+  sigset_t pending;
+  ::sigpending(&pending);
+  for (const int signal : {SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU}) {
+    if (::sigismember(&pending, signal) == 1) return signal;
+  }
+  return 0;
 }
 
 void raise_stop(int signal) {

@@ -30,7 +30,8 @@ sigset_t set_of(std::initializer_list<int> signals);
 // begun to send it to the caller's group.
 bool is_pending(int signal);
 std::optional<signalfd_siginfo> take_pending(const sigset_t& set);
-bool is_any_stop_pending();
+// SIGCONT or a stop signal, or else 0. Each kind discards the other, so this looks only once.
+int pending_job_control();
 // Sends the calling thread a stop signal, which is left blocked and has its default action.
 void raise_stop(int signal);
 // Returns once the process has been continued, or at once if a SIGCONT has cancelled that signal.

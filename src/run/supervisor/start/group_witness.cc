@@ -52,6 +52,12 @@ pid_t GroupWitness::group_of(const signalfd_siginfo& info) {
   if (const auto merged = merged_.extract(info.ssi_signo))
     has_copy |= merged.mapped() == info.ssi_pid;
   const auto signal = static_cast<int>(info.ssi_signo);
+  // SIGCONT discards the stop signals that are pending, and they discard it.
+  std::erase_if(merged_, [&](const auto& pending) {
+    const auto other = static_cast<int>(pending.first);
+    return signal == SIGCONT ? is_terminal_stop(other)
+                             : is_terminal_stop(signal) && other == SIGCONT;
+  });
   if (has_copy && signal < kFirstRealTimeSignal && info.ssi_pid != kAnySender && is_pending(signal))
     merged_[info.ssi_signo] = info.ssi_pid;
   return has_copy ? ::getpgrp() : 0;

@@ -267,7 +267,7 @@ void Copier::suspend() {
   take_screen_if_ours();
   if (ending && CommandStop::is_from_parent(*ending)) return;
   // Where no shell could continue us the kernel drops the stop, as it would have the command's.
-  if (ending || is_pending(SIGTSTP) || has_had_stop_ || reason != SIGSTOP) continue_command();
+  if (ending || pending_job_control() || has_had_stop_ || reason != SIGSTOP) continue_command();
 }
 
 void Copier::take_screen_if_ours() {
