@@ -47,6 +47,10 @@ void CommandStop::note_running() {
   if (is_following_) ::sigqueue(front_, SIGCONT, {.sival_int = kFromParent});
 }
 
+void CommandStop::note_passed_continue() {
+  if (--continues_on_their_way_ == 0 && signal_) ::sigqueue(front_, SIGCHLD, {});
+}
+
 void CommandStop::take_news_of(pid_t command) {
   siginfo_t news{};
   if (::waitid(P_PID, command, &news, WSTOPPED | WCONTINUED | WNOHANG) < 0) return note_running();
@@ -59,7 +63,7 @@ void CommandStop::take_news_of(pid_t command) {
 bool CommandStop::follow() {
   // SIGSTOP cannot be blocked, so it would act before the check below.
   const int reason = signal_, signal = reason == SIGSTOP ? SIGTSTP : reason;
-  if (signal == 0 || is_pending(SIGCONT)) return false;
+  if (signal == 0 || continues_on_their_way_ > 0 || is_pending(SIGCONT)) return false;
   raise_stop(signal);  // first, so that any SIGCONT from now on cancels it
   is_following_ = true;
   const bool stops = signal_ != 0 && is_still_stopped(stopped_);

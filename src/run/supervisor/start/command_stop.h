@@ -19,8 +19,9 @@ class CommandStop {
 
   // For the command's parent. `ahead run` gets a SIGCHLD for a stop.
   void note_stopped(pid_t real_pid, int signal);
-  void note_running();  // or ended
-  // The same, for a parent that has not taken the kernel's news of its child yet.
+  void note_running();          // or ended
+  void note_passed_continue();  // see expect_continue()
+  // The first two, for a parent that has not taken the kernel's news of its child yet.
   void take_news_of(pid_t command);
   // The command has ended, but its output or its changes are still on their way. A run that waited
   // would still be in one of those calls, so `ahead run` then stops in its place.
@@ -29,7 +30,9 @@ class CommandStop {
   // The rest is for `ahead run`, with all signals blocked.
   bool stands_in() const { return stands_in_; }
   int signal() const { return signal_; }  // 0 unless the command is stopped
-  // It is about to pass on a SIGCONT, which the command may not have had when it next looks.
+  // It has asked the supervisor to pass on a SIGCONT, and will not stop until that has.
+  void expect_continue() { continues_on_their_way_++; }
+  // It is about to continue the command, whose next stop may be one that it must not follow.
   void forget() { signal_ = 0; }
   // Stops the caller if the command is stopped. The kernel drops that stop where no shell could end
   // it, and this then returns true at once. The stop signal may be left pending, from the caller.
@@ -40,7 +43,7 @@ class CommandStop {
  private:
   pid_t front_ = 0;
   std::atomic<pid_t> stopped_ = 0;
-  std::atomic<int> signal_ = 0;
+  std::atomic<int> signal_ = 0, continues_on_their_way_ = 0;
   std::atomic<bool> is_following_ = false, stands_in_ = false;
 };
 

@@ -246,6 +246,7 @@ void Copier::continue_command() {
   suspend_at_ = 0;
   has_had_stop_ = stops_script_ = stands_in_ = false;
   const pid_t command = command_group().command(), own = command ? ::getpgid(command) : 0;
+  command_stop().forget();
   ::kill(-group_, SIGCONT);
   if (own > 1 && own != group_) ::kill(-own, SIGCONT);
 }
