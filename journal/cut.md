@@ -45,3 +45,22 @@ A backup with read-only credentials cannot take a snapshot, and that stays so. I
 
 Three messages to each server, whatever the number of volumes; the unit test counts them. Each volume costs its server two wake-ups of its sequencer, and one confirmation of its epoch, as any read does.
 That confirmation goes to the volume's peers, so this part does grow with the volumes. It comes after the pause, and all run at once. To share it among a server's volumes, `LeadershipCheck` would have to ask about all their epochs in one report.
+
+Measured on six servers in two groups, all on four cores of a machine that was busy compiling, with no writers, 20 cuts each, and each taking a snapshot:
+
+| Volumes | From the first pause sent to the last heard, median; worst | Until every snapshot is saved and confirmed |
+|---|---|---|
+| 4 | 0.9 ms; 3.5 | 14 ms; 21 |
+| 32 | 4.7 ms; 11.5 | 139 ms; 386 |
+
+All 40 succeeded at the first attempt. The last column is mostly each volume's own commit of its snapshot. A cut without snapshots, as a standby would take, was not measured, nor was one under heavy writing.
+
+## Does the test notice?
+
+We broke each of conditions 1, 2 and 4 in turn. The first seeded test noticed only two of the three. Its sequencers were always writing, so a deposed one always had an unsaved entry, and 3 stood in for 4.
+It now has idle ones. The seeds then no longer met a server that pauses just too late, so that has a test of its own.
+
+## What is left
+
+- A server that is suspended just as a command's request reaches it takes that cut when it wakes. It cannot replace a later attempt's snapshots, but it can take them again once they have been deleted. A backup's then stay for a week.
+- A backup needs group 1, for the table and the revocations. The cut itself does not.

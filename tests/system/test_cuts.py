@@ -1,12 +1,16 @@
 """Backups, and snapshots of several volumes, are of one moment (P83)."""
 import contextlib
 import json
+import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from harness import PYTHON, Lab, ahead, eventually
+from harness import BIN, PYTHON, Job, Lab, ahead, eventually
+from harness.writer import Writer
 
+EARLIER = Path(os.environ.get("AHEAD_EARLIER_BIN", "missing"))
 TWO_SINGLE_SERVERS = pytest.mark.lab(servers=2, groups=2)
 RING = ["a", ".", "b", "b/below", "c"]
 
@@ -165,3 +169,35 @@ def test_with_a_group_down_the_others_are_covered_and_the_command_says_so(lab, f
     with Lab() as new:
         ahead(f"restore {new.folder} next", lab.scratch)
         assert new.client("root", user="0:0").plain("cat f a/f b/f b/below/f c/f").output == ".\na\nb\nb/below\nc\n"
+
+
+@pytest.mark.lab(servers=3, groups=3)
+@pytest.mark.parametrize("fault, cure", [("kill", "start"), ("pause", "resume")])
+def test_writers_go_on_whichever_server_fails_while_cuts_are_being_taken(lab, fault, cure):
+    """Every server takes cuts for the schedules, and for the commands."""
+    for group in 2, 3:
+        lab.volume("create", f"on{group}", group=group)
+        ahead(f"snapshot schedule {lab.folder} on{group} often --every 1s --keep 2")
+    writer = Writer(lab.client("writer"), False)
+    commands = lab.adopt(Job(f"i=0; while :; do {BIN}/ahead snapshot create {lab.folder} / s$((i++)) --recursive --keep-for 1s "
+                             "--patience 1s; done >/dev/null 2>&1", lab.scratch))
+    for victim in 2, 3:
+        lab.server(victim, fault), writer.goes_on(20)
+        (lab.folder / f"server-{victim}/data/vouch").touch()
+        lab.server(victim, cure), writer.goes_on(20)
+    commands.kill(), writer.finish(), writer.check(lab.client("reader"))
+
+
+@pytest.mark.skipif(not EARLIER.is_dir(), reason="AHEAD_EARLIER_BIN must name a folder with an earlier release's programs")
+def test_during_an_upgrade_a_backup_has_every_volume_and_says_that_their_moments_differ(monkeypatch):
+    with contextlib.ExitStack() as stack:
+        with monkeypatch.context() as earlier:
+            earlier.setattr("harness.lab.BIN", EARLIER)
+            lab = stack.enter_context(Lab(servers=2, groups=2))
+            make_ring(lab)
+        for server in 2, 1:
+            assert "not all of one moment" in ahead(f"backup {lab.folder} file", lab.scratch).errors
+            assert len(json.loads(ahead("verify-backup file --json", lab.scratch).output)["volumes"]) == len(RING)
+            assert "yet to be upgraded" in ahead(f"snapshot create {lab.folder} / s{server} --recursive", status=1).errors
+            lab.server(server, "stop"), lab.server(server, "start")
+        assert ahead(f"backup {lab.folder} file", lab.scratch).errors == ""

@@ -47,6 +47,7 @@ struct Office final : Log {
   TermId term{};
   std::string server;
   bool is_deposed = false;
+  bool is_idle = false;  // and so may have nothing unsaved that would show it to be deposed
   std::deque<std::string> unsaved;
   std::vector<std::function<void()>> confirmed;
   std::optional<Sequencer> sequencer;
@@ -120,13 +121,15 @@ class World final : public CutServers {
   std::deque<Write> writes;
   std::map<uint64_t, std::map<VolumeId, Position>> snapshots;  // all there have been, by token
   bool has_faults = false, dies_before_release = false;
-  std::string dead_server;
+  std::string dead_server, slow_server;
   size_t messages = 0;
 
  private:
   bool one_in(uint64_t times) { return random_() % times == 0; }
-  Clock::duration delay() {
-    if (has_faults && one_in(6)) return random_() % 900 * 1ms;  // often beyond a pause's end
+  Clock::duration delay(const std::string& server) {
+    if (server == slow_server) return 400ms;  // it pauses after the others have gone on
+    if (has_faults && one_in(8)) return random_() % 900 * 1ms;  // often beyond a pause's end
+    if (has_faults && one_in(8)) return random_() % 60 * 1ms;   // or just beyond the wait for it
     return random_() % 4000 * 1us;
   }
 
@@ -138,16 +141,17 @@ class World final : public CutServers {
       messages++;
       if (has_faults && one_in(20)) continue;
       const std::function<void(VolumeAtCut)> done = [=, this, from = server](VolumeAtCut answer) {
-        in_flight_.emplace(now_ + delay(), [=] { (*answers)[from].push_back(answer); });
+        in_flight_.emplace(now_ + delay(from), [=] { (*answers)[from].push_back(answer); });
       };
-      in_flight_.emplace(now_ + delay(), [=, this, to = server, order = order] {
+      in_flight_.emplace(now_ + delay(server), [=, this, to = server, order = order] {
         for (Office& office : offices_) {
           if (office.server == to) deliver(order, office, done);
         }
       });
     }
     rest(std::min<Clock::duration>(patience, 12ms));
-    if (patience > 12ms && has_faults) rest(std::min<Clock::duration>(patience - 12ms, 2s));
+    if (patience > 12ms && (has_faults || !slow_server.empty()))
+      rest(std::min<Clock::duration>(patience - 12ms, 2s));
     if (patience > 1s) rest(30ms);
     return *answers;
   }
@@ -159,8 +163,10 @@ class World final : public CutServers {
       in_flight_.extract(in_flight_.begin()).mapped()();
     for (Office& office : offices_) {
       // A cut must hold even if the driver lets something through.
-      if (one_in(4) && (!office.sequencer->congested() || (has_faults && one_in(60))))
+      if (!office.is_idle && one_in(4) &&
+          (!office.sequencer->congested() || (has_faults && one_in(60))))
         write(office);
+      if (has_faults && one_in(30)) office.is_idle = !office.is_idle;
       save(office, has_faults ? random_() % 3 : SIZE_MAX);
     }
     if (!has_faults) return;
@@ -199,7 +205,11 @@ class World final : public CutServers {
   }
 
   void elect(VolumeId id) {
-    for (Office& office : offices_) office.is_deposed |= office.volume == id;
+    for (Office& office : offices_) {
+      if (office.volume != id) continue;
+      if (one_in(2)) save(office, SIZE_MAX), office.is_idle = true;
+      office.is_deposed = true;
+    }
     Volume& volume = volumes_[size_t(id)];
     const bool is_first = volume.store->applied() == 0;
     Office& office = offices_.emplace_back();
@@ -349,6 +359,15 @@ TEST(Cutter, WithAServerDownItCoversTheOthersOrPausesNobody) {
   const Cut cut = cutter.take({.volumes = world.all, .accepts_gaps = true});
   EXPECT_EQ(points_of(cut).size(), 2);
   EXPECT_EQ(cut[1].error, EHOSTDOWN);
+  expect_exact(world, cut);
+}
+
+TEST(Cutter, OneMomentLeavesOutAServerThatPausesTooLate) {
+  World world(1, 3);
+  world.slow_server = "server1";
+  const Cut cut = Cutter(world, 1).take({.volumes = world.all, .accepts_gaps = true});
+  EXPECT_EQ(points_of(cut).size(), 2);
+  EXPECT_EQ(cut[1].error, EAGAIN);
   expect_exact(world, cut);
 }
 
