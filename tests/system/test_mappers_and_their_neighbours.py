@@ -128,24 +128,29 @@ pause(), print(os.lseek(file, 0, os.SEEK_HOLE), os.lseek(file, 0, os.SEEK_CUR))"
     assert job.finish().output == "3 3\n"
 
 
-@pytest.mark.parametrize("flags", ["0", "os.O_APPEND"], ids=["write", "append"])
-def test_each_write_beside_a_jobs_stores_is_shown_at_once_and_saved_once_across_restarts(lab, flags):
+@pytest.mark.parametrize("flags, stores, endings", [
+    pytest.param("0", True, ["control"] * 3, id="write beside stores"),
+    pytest.param("os.O_APPEND", True, ["control"] * 3, id="append beside stores"),
+    pytest.param("0", False, ["stop"] * 3, id="write across stops"),
+    pytest.param("os.O_APPEND", False, ["kill", "stop", "kill"], id="append across kills")])
+def test_each_write_to_a_mapped_file_is_shown_at_once_and_saved_once(lab, flags, stores, endings):
     """P28, P186. The file has been a child's too."""
     office, centre, stop = lab.client("office", "10ms"), lab.client("centre"), lab.scratch / "stop"
     centre.plain("printf 00000 >file")
     job = start_ready(office, pausing_python(lab, f"""file = os.open("file", os.O_RDWR | {flags})
 os.lseek(file, 5, 0), os.wait() if os.fork() else os._exit(0)
-head, count = mmap.mmap(file, 5), 0
+head, count = mmap.mmap(file, 5, access={"mmap.ACCESS_WRITE" if stores else "mmap.ACCESS_READ"}), 0
 pause()
 while not os.path.exists("{stop}"):
-    head[:] = record = b"%05d" % (count := count + 1)
+    record = b"%05d" % (count := count + 1)
+    if {stores}: head[:] = record
     assert os.write(file, record) == 5
-    with mmap.mmap(file, 0) as pages: assert pages[5 * count:] == record
+    with mmap.mmap(file, 0, access=mmap.ACCESS_READ) as pages: assert pages[5 * count:] == record
     print(count, flush=True)"""))
     job.tell()
-    for ending in "kill", "stop", "kill":
-        assert [job.read_line() for _ in range(10)][-1], job.errors
+    for ending in endings:
+        assert (last := [job.read_line() for _ in range(10)][-1]), job.errors
         restart_daemon(office, ending)
-    stop.touch(), job.finish()
-    saved = centre.plain("cat file").output
-    assert saved[5:] == "".join(f"{count + 1:05}" for count in range(int(saved[:5])))
+    stop.touch()
+    written = int([last, *job.finish().output.split()][-1])
+    assert centre.plain("cat file").output == "".join(f"{count:05}" for count in [written * stores, *range(1, written + 1)])
