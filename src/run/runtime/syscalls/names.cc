@@ -75,8 +75,10 @@ long link_by_kernel(const char* path, Target& added) {
   AHEAD_PASS(call_on_files(
       syscall_args(SYS_statx, AT_FDCWD, path, AT_STATX_FORCE_SYNC, STATX_NLINK, &status)));
   added.use_mount();
-  return call_on_files(
-      syscall_args(SYS_linkat, AT_FDCWD, path, added.base, added.path, AT_SYMLINK_FOLLOW));
+  const SyscallArgs link =
+      syscall_args(SYS_linkat, AT_FDCWD, path, added.base, added.path, AT_SYMLINK_FOLLOW);
+  const auto call = [&] { return call_on_files(link); };
+  return added.in_share ? change_once(added.folder, call) : call();
 }
 
 [[gnu::noinline]] long link_inherited(int fd, Target& added) {
@@ -122,8 +124,10 @@ long note_move(const Target& moved, const Target& to) {
       return kUseMount;
     paths[i].assign(targets[i]->name);
   }
-  return call_on_files(syscall_args(SYS_renameat2, folders[0].get(), paths[0].c_str(),
-                                    folders[1].get(), paths[1].c_str(), flags));
+  return change_once(old.folder, [&] {
+    return call_on_files(syscall_args(SYS_renameat2, folders[0].get(), paths[0].c_str(),
+                                      folders[1].get(), paths[1].c_str(), flags));
+  });
 }
 
 }  // namespace
@@ -187,7 +191,7 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
   if (needs_kernel && !is_read_only(old.mount)) {
     AHEAD_PASS(wait_until_files_committed("a link to another user's file"));
     old.use_mount(), added.use_mount();
-    return call_on_files(by_kernel());
+    return change_once(old.inode.ino, [&] { return call_on_files(by_kernel()); });
   }
   AHEAD_PASS(
       change({.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},

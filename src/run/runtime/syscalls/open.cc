@@ -13,6 +13,7 @@
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/vfs/file_names.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/mount_rule.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/other_processes.h"
 #include "run/runtime/vfs/proc_view.h"
@@ -97,8 +98,11 @@ long create_on_mount(OwnedFd& placeholder, Target& target, int flags, mode_t mod
   target.use_mount();
   AHEAD_PASS(wait_until_files_committed("a lock that would end with its process"));
   const MayWaitOnMount waiting;
-  const OwnedFd made(open_own([&] {
-    return sys(SYS_openat, target.base, target.path, O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+  const OwnedFd made(change_once(target.folder, [&] {
+    return open_own([&] {
+      return sys(SYS_openat, target.base, target.path, O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                 mode);
+    });
   }));
   if (made.get() == -EEXIST && !(flags & O_EXCL)) return kRestart;
   AHEAD_PASS(made.get());
@@ -137,7 +141,8 @@ long truncate_through_mount(Ino ino) {
   AHEAD_PASS(wait_until_files_committed("a mapped file"));
   Path path;
   set_path_by_inode(path, ino);
-  return call_on_files(syscall_args(SYS_truncate, path.c_str(), 0));
+  return change_once(ino,
+                     [&] { return call_on_files(syscall_args(SYS_truncate, path.c_str(), 0)); });
 }
 
 long open_in_share(Target& target, int flags, mode_t mode) {
