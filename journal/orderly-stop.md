@@ -23,7 +23,8 @@ to what it had queued as the device closed, and that no earlier write is lost.
 | Refuse pages too, once the calls are done | A file that is opened meanwhile drops the refused pages, and a mapping then reads its old bytes. Stores are left out of the flag instead: a job that has any ends anyway |
 | Fail changes at once, and serve the rest | A caller can be told before the flag is set, so a job reads that only once the daemon has gone |
 
-**One call can be two requests.** A large `write` that meets the stop comes back short, which is exact. Before Linux 6.6 an `O_SYNC` write through the page cache is
+**One call can be two requests.** A large `write` that meets the stop comes back short, which is exact. At first that call stayed open, so its file's `close` sent
+the empty batch that ends it too late, and gave `EIO`. The stop now ends such calls before it saves. Before Linux 6.6 an `O_SYNC` write through the page cache is
 a WRITE and then an FSYNC, and fails whole if the second does. The flag stays unset while such an FSYNC is owed. That case was read, and not run.
 
 **Test.** `tests/system/test_orderly_stop.py`. All four of its cases failed before.
