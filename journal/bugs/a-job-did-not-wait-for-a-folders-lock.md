@@ -20,3 +20,5 @@ Holding back batches would not be enough, since a job also reads under leases, w
 Looking only at the job's own descriptors would miss `flock -o` and Python's `subprocess`.
 
 **Test.** `tests/system/test_jobs_under_a_folders_lock.py`. Its last test is the expected failure.
+
+**Since then.** The lock is [claimed at the folder's open](../folder-locks.md), so any wait is inside `flock`, and no request or job waits for it.

@@ -20,3 +20,5 @@ in the kernel.
 The fix of known14 stays: without it, two machines hold the lock at once and lose updates.
 
 **Test.** `test_a_waiter_for_a_colleagues_lock_holds_up_no_other_program`, an expected failure.
+
+**Since then.** The lock is [claimed at the folder's open](../folder-locks.md), so any wait is inside `flock`, and no request or job waits for it.

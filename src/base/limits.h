@@ -67,9 +67,6 @@ inline constexpr size_t kWatchedInodesPerSecond = 200, kMaxNewsForWatchers = 100
 // has fewer than the second in all. They can always have the third for each kind and volume.
 inline constexpr size_t kMountThreadsOfUser = 512, kMaxMountThreads = 4096, kSureMountThreads = 4;
 inline constexpr unsigned kIdleMountThreads = 64;
-// Each costs every request of its user a look into /proc: see client/fuse/folder_locks.h.
-inline constexpr size_t kMaxLockableFolders = 256;
-inline constexpr int kMaxLockableFoldersOfProcess = 32;
 
 // See server/sequencer/lock_turns.h. The second is for each user.
 inline constexpr size_t kMaxLockTurnsOfFile = 64, kMaxFilesWithLockTurns = 16'384;

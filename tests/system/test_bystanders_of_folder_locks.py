@@ -9,7 +9,6 @@ from harness import eventually
 folder_or_file = pytest.mark.parametrize("make", ["mkdir", "touch"], ids=["folder", "control"])
 
 
-@pytest.mark.known_bug("cover6", controls=("control",))
 @folder_or_file
 def test_a_waiter_for_a_colleagues_lock_holds_up_no_other_program(lab, make):
     """P53."""
@@ -19,8 +18,6 @@ def test_a_waiter_for_a_colleagues_lock_holds_up_no_other_program(lab, make):
     waiter.read_line()
     holder = centre.start_plain("flock lock -c 'ls; read x'", stdin=subprocess.PIPE)
     holder.read_line(), waiter.tell()
-    if make == "mkdir":
-        waiter.read_line()  # the kernel has granted it
     time.sleep(2)
     bystander = office.start_plain("touch unrelated; ls")
     try:
@@ -32,7 +29,9 @@ def test_a_waiter_for_a_colleagues_lock_holds_up_no_other_program(lab, make):
 @pytest.mark.known_bug("cover7", controls=("control",))
 @folder_or_file
 def test_a_lock_is_free_for_a_colleague_once_its_holder_has_ended(lab, make):
-    """P1, P42. The holder ends while its daemon is paused. That of a file's lock cannot, since its close waits."""
+    """P1, P42. The holder ends while its daemon is paused. That of a file's lock cannot, since its close waits.
+
+    See journal/cannot-fix/cover7.md."""
     office, centre = lab.client("office", rtt="400ms"), lab.client("centre")
     centre.plain(f"{make} lock")
     turn = f"flock {office.mount}/lock -c 'touch {office.mount}/file; echo; read x'; flock -n lock true || echo busy"

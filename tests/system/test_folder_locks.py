@@ -9,6 +9,8 @@ from own_disks import needs_root
 from test_found_by_history import ASK, ask
 from test_shared_host import ALICE, BOB, Login
 
+TRY = '(fcntl := __import__("fcntl")).flock(9, fcntl.LOCK_{} | fcntl.LOCK_NB)'
+
 
 def hold(start, command):
     holder = start(f"{command} -c 'test -e lock; echo held; read x'", stdin=subprocess.PIPE)
@@ -32,28 +34,46 @@ def test_a_lock_on_a_folder_has_one_holder(lab, case):
     assert waiter.finish().output == "next\n"
 
 
-def test_shared_locks_on_a_folder_keep_out_only_an_exclusive_one(lab):
+def test_shared_locks_on_a_folder_are_shared_on_one_machine_and_take_turns_between_two(lab):
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("mkdir lock")
-    hold(office.start_plain, "flock -s lock")
-    assert not is_free(centre.plain)
-    hold(centre.start_plain, "flock -n -s lock")
+    holder = hold(office.start_plain, "flock -s lock")
+    assert not is_free(centre.plain) and not is_free(office.plain)
+    assert is_free(office.plain, "-s") and is_free(office.run, "-s")
+    waiter = centre.start_plain("flock -s lock echo next")
+    holder.tell(), holder.finish()
+    assert waiter.finish().output == "next\n"
 
 
-def test_a_folder_that_is_only_open_is_free_and_so_is_one_that_has_been_unlocked(lab):
+def test_a_plain_program_joins_jobs_on_two_machines_that_share_a_folders_lock(lab):
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("mkdir lock")
-    holder = office.start_plain("exec 9<lock; for step in -u -x -s -u; do flock $step 9; test -e lock; echo; read; done",
-                                stdin=subprocess.PIPE)
-    holder.read_line()
-    assert is_free(centre.plain)
+    ours, _ = hold(office.start, "flock -s lock"), hold(centre.start, "flock -n -s lock")
+    program = office.start_plain(ASK, stdin=subprocess.PIPE)
+    ask(program, 'os.dup2(os.open("lock", 0), 9)'), ours.tell(), ours.finish()
+    assert ask(program, TRY.format("SH")) == "None" and ask(program, TRY.format("EX")) == "EAGAIN"
+
+
+@pytest.mark.parametrize("way", ["plain", "run"])
+def test_a_folder_that_is_only_open_keeps_no_colleague_waiting_and_nor_does_one_that_has_been_unlocked(lab, way):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("mkdir lock")
+    holder = office.start_plain("exec 9<lock; for step in -u -x -u; do flock $step 9; echo; read; done", stdin=subprocess.PIPE)
+    colleague = getattr(centre, way)
+    holder.read_line(), colleague("flock lock true")
     holder.tell(), holder.read_line()
-    assert not is_free(centre.plain, "-s")
-    holder.tell(), holder.read_line()
-    eventually(lambda: is_free(centre.plain, "-s"))
-    assert not is_free(centre.plain)
-    holder.tell(), holder.read_line()
-    eventually(lambda: is_free(centre.plain))
+    assert colleague("flock -s -w 3 lock echo free || :").output == ""
+    holder.tell(), holder.read_line(), colleague("flock lock true")
+
+
+def test_a_job_locks_a_folder_that_a_plain_program_has_open_and_then_hands_it_to_that_program(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("mkdir lock")
+    program = office.start_plain("exec 9<lock; echo; read; flock 9; echo held; read", stdin=subprocess.PIPE)
+    program.read_line()
+    job = hold(office.start, "flock -n lock")
+    program.tell(), job.tell(), job.finish()
+    assert program.read_line() == "held\n" and not is_free(centre.plain) and not is_free(centre.run)
 
 
 COUNTER = """import fcntl, os
@@ -107,18 +127,77 @@ def test_the_holder_of_a_folders_lock_is_fenced_by_a_restart_of_its_daemon(lab):
     assert holder.finish().output == "fenced\n"
 
 
-@pytest.mark.known_bug("known14", controls=["control"])
-@trigger("it was open before", "as opendir opens it")
-def test_flock_itself_refuses_a_folder_that_a_colleague_has_locked(lab, case):
-    """P42."""
+@pytest.mark.parametrize("afterwards, outcome", [(":", "made"), ("flock 9", "fenced")])
+def test_a_restart_fences_a_program_that_had_a_folder_open_only_once_it_locks_that(lab, afterwards, outcome):
+    """A colleague has the lock, so the daemon has been holding the kernel's."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("mkdir lock")
+    hold(centre.start_plain, "flock lock")
+    script = f"exec 9<lock; cd /; echo; read; {afterwards}; mkdir {office.mount}/new && echo made || echo fenced"
+    program = office.start_plain(script, stdin=subprocess.PIPE)
+    program.read_line(), office.daemon("stop"), office.daemon("start"), program.tell()
+    assert program.finish().output == f"{outcome}\n"
+
+
+@pytest.mark.lab(settings=['lock_lease = "2s"'])
+@pytest.mark.parametrize("before, outcome", [(":", "made"), ("flock 9", "fenced")])
+def test_a_long_outage_fences_the_holder_of_a_folders_lock_and_not_one_who_has_it_open(lab, before, outcome):
+    """P43. Its log is open from before it locks. Whoever has let go can lock the folder again."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("mkdir lock")
+    append = f"""import fcntl, os
+log, lock = os.open("log", os.O_WRONLY | os.O_CREAT | os.O_SYNC), os.open("lock", 0)
+os.write(log, b"early")
+if {before != ":"}: fcntl.flock(lock, fcntl.LOCK_EX)
+print(flush=True), input()
+try: os.write(log, b"late"), print("made", flush=True)
+except OSError: print("fenced", flush=True)
+fcntl.flock(lock, fcntl.LOCK_UN), input(), fcntl.flock(lock, fcntl.LOCK_EX), print(flush=True), input()"""
+    program = office.start_plain(f"{PYTHON} {script_file(lab, append)}", stdin=subprocess.PIPE)
+    program.read_line(), office.link("--cut"), centre.plain("flock lock true"), office.link("--heal"), program.tell()
+    assert program.read_line() == f"{outcome}\n"
+    eventually(lambda: not is_free(centre.plain))
+    program.tell(), program.read_line()
+    assert not is_free(centre.plain)
+
+
+OPENS = {"control": 'os.open("lock", 0)',
+         "as opendir opens it": 'os.open("lock", os.O_NONBLOCK | os.O_DIRECTORY)',
+         "beside 300 others": '[os.open(f"other{n}", 0) for n in range(300)] and os.open("lock", 0)',
+         "undumpable": '__import__("ctypes").CDLL(None).prctl(4, 0) or os.open("lock", 0)'}
+
+
+def try_to_lock_beside_a_colleague(lab, opening, opens_first):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("mkdir lock" + " other{0..299}" * ("300" in opening))
     program = centre.start_plain(ASK, stdin=subprocess.PIPE)
-    steps = [lambda: hold(office.start_plain, "flock lock"),
-             lambda: ask(program, f'os.dup2(os.open("lock", {"os.O_NONBLOCK" if "opendir" in case else 0}), 9)')]
-    for step in reversed(steps) if "before" in case else steps:
+    steps = [lambda: hold(office.start_plain, "flock lock"), lambda: ask(program, f"os.dup2({OPENS[opening]}, 9)")]
+    for step in reversed(steps) if opens_first else steps:
         step()
-    assert ask(program, '(fcntl := __import__("fcntl")).flock(9, fcntl.LOCK_EX | fcntl.LOCK_NB)') == "EAGAIN"
+    return ask(program, TRY.format("EX"))
+
+
+@pytest.mark.parametrize("opens_first", [True, False], ids=["opens first", "opens last"])
+@pytest.mark.parametrize("opening", ["control", "beside 300 others", "undumpable"])
+def test_flock_itself_refuses_a_folder_that_a_colleague_has_locked(lab, opening, opens_first):
+    """P42."""
+    assert try_to_lock_beside_a_colleague(lab, opening, opens_first) == "EAGAIN"
+
+
+@pytest.mark.known_bug("known14", controls=["control"])
+@trigger("as opendir opens it")
+def test_flock_refuses_a_folder_that_was_opened_to_be_listed(lab, case):
+    """P42. The daemon cannot tell that open from the one of `ls`: see journal/cannot-fix/known14.md."""
+    assert try_to_lock_beside_a_colleague(lab, case, False) == "EAGAIN"
+
+
+def test_a_folder_that_a_job_has_opened_is_locked_for_colleagues_too_by_its_plain_program(lab):
+    office, centre = lab.client("office", settings=['plain_programs = ["flock"]']), lab.client("centre")
+    centre.plain("mkdir lock")
+    job = office.start("exec 9<lock; flock 9; echo; read", stdin=subprocess.PIPE)
+    job.read_line()
+    assert not is_free(centre.plain)
+    job.tell(), job.finish(), centre.plain("flock lock true")
 
 
 @pytest.mark.parametrize("settings, command", [(["read_only = true"], "ls"), ([], "rmdir lock; mkdir lock; ls")],

@@ -12,7 +12,7 @@ from test_shared_host import ALICE, Login
 ADD_ONE = "read n <count; echo $((n + 1)) >count"
 
 
-def race(centre, ours, seconds=10):
+def race(centre, ours, seconds=5):
     """A colleague locks the folder between our `open` and our `flock`, and adds 1 once we have had time to."""
     assert ours.read_line() == "ready\n", ours.errors
     theirs = hold(centre.start_plain, "flock lock")
@@ -48,22 +48,21 @@ subprocess.run(["ahead", "run", "--", "/bin/sh", "-c", "{ADD_ONE}"], check=True)
     assert race(centre, ours) == 2
 
 
-def test_a_job_that_waits_for_the_lock_holds_up_neither_other_jobs_nor_the_daemons_stop(lab):
+def test_a_caller_that_waits_for_the_lock_holds_up_neither_jobs_nor_the_daemons_stop(lab):
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("mkdir lock")
-    program = "lock = os.open('lock', os.O_RDONLY)\npause(), fcntl.flock(lock, fcntl.LOCK_EX), print(flush=True)\n"
+    program = "lock = os.open('lock', os.O_RDONLY)\npause(), fcntl.flock(lock, fcntl.LOCK_EX)\n"
     program += f"print(subprocess.run(['{AHEAD}', 'run', '--', '/bin/mkdir', 'entered']).returncode != 0)"
     ours = office.start_plain(pausing_python(lab, program), stdin=subprocess.PIPE)
     assert ours.read_line() == "ready\n", ours.errors
     hold(centre.start_plain, "flock lock")
-    ours.tell(), ours.read_line()
+    ours.tell()
     assert office.run("sleep 1; ls").output == "lock\n"
     office.daemon("stop")
     assert ours.finish().output == "True\n"
     assert "stuck" not in lab.logs()["office"] and centre.plain("ls").output == "lock\n"
 
 
-@pytest.mark.known_bug("daily4", controls=["control"])
 @pytest.mark.parametrize("options", [[], ["--wait"]], ids=["job", "control"])
 def test_no_update_is_lost_by_a_job_that_is_running_when_its_caller_takes_the_lock(lab, options):
     office, centre = lab.client("office"), lab.client("centre")
@@ -74,4 +73,4 @@ job = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 job.stdout.readline(), pause(), fcntl.flock(lock, fcntl.LOCK_EX), job.communicate(b'go\\n')
 sys.exit(job.returncode)"""
     ours = office.start_plain(pausing_python(lab, program), stdin=subprocess.PIPE)
-    assert race(centre, ours, seconds=3 if options else 90) == 2
+    assert race(centre, ours) == 2

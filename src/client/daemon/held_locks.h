@@ -70,12 +70,12 @@ class HeldLocks {
   // The file's last lock is being released. What is done from now on does not count on it.
   void stop_guarding(Ino file);
   void remove(Ino file);
-  // Changes whenever a lock is taken or given up.
+  // Changes whenever a lock is taken or given up, or may be with no word from the kernel.
   uint64_t generation() const { return generation_; }
 
   // For Batch::guards: the streams that lock a file which this thread's process, or one of its
   // ancestors, has open. All of them if the process cannot be looked at. And those of the jobs
-  // that it belongs to, if they have taken locks.
+  // that it belongs to, if they have taken locks. A folder counts only while /proc shows its flock.
   std::vector<StreamId> guards_of(pid_t thread, Ino but_for = Ino::none) const;
   // The same for a job, with the locks that its own processes have taken on the mount.
   std::vector<StreamId> guards_of_job(pid_t supervisor) const;
@@ -92,19 +92,6 @@ class HeldLocks {
   std::optional<bool> is_holder(pid_t writer, Ino locked, pid_t releaser) const;
   std::vector<StreamId> still_held(std::vector<StreamId> streams) const;
   bool does_mount_hold_any(const std::vector<StreamId>& guards) const;
-
-  // The kernel grants a folder's flock unasked, so a job's caller may have one that is not yet
-  // here.
-  struct StartingJob {
-    pid_t process = 0;
-    // For any thread.
-    std::function<bool()> has_gone;
-    std::function<void(Status)> go_on;
-  };
-  // `confirm` must not wait. An empty one ends that.
-  void hear_of_starting_jobs(std::function<bool(const StartingJob&)> confirm);
-  // False if no such lock can be. Otherwise `go_on` is called once the servers have granted all.
-  bool confirm_folders_for(const StartingJob& job) const;
 
   // A lock is released only after the batches of the jobs that run under it. The first of these
   // returns a number for the second. The third waits for those sent so far, up to that one.
@@ -177,8 +164,6 @@ class HeldLocks {
   dev_t device_ = 0;
   std::string boot_id_;
   uint64_t started_ = 0;  // this daemon, in clock ticks
-  mutable std::mutex confirm_mutex_;
-  std::function<bool(const StartingJob&)> confirm_folders_;
   mutable std::mutex lost_mutex_;
   mutable std::map<LostFile, Lost> lost_;  // for as long as anybody may have them open
   mutable Clock::time_point next_search_;
@@ -186,7 +171,7 @@ class HeldLocks {
   std::map<Ino, StreamId> streams_;
   std::map<Ino, std::set<pid_t>> takers_ancestors_;
   std::map<Ino, Takers> noted_;
-  std::atomic<uint64_t> generation_ = 0;
+  mutable std::atomic<uint64_t> generation_ = 0;
   std::map<uint64_t, std::vector<StreamId>> jobs_batches_;  // the guards of those not yet judged
   uint64_t last_batch_ = 0;
   std::condition_variable judged_;

@@ -216,10 +216,6 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   if (!is_served || std::exchange(job->greeted, true)) {
     return send(*job, JobRefused{"the client is of another version: restart it"});
   }
-  if (hello.former_stream || !awaits_folder_locks(job, hello)) welcome(job, std::move(hello));
-}
-
-void JobServer::welcome(const JobPtr& job, JobHello hello) {
   // There is room for every job of an earlier daemon, since a refusal would end it.
   if (recoveries_ >= kMaxRecoveriesOfUser + (hello.former_stream ? kMaxJobsOfUser : 0))
     return send(

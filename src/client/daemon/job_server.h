@@ -143,9 +143,6 @@ class JobServer {
   void count_unread(Job& job);
   void resume_paused();
   void finish(Job& job);
-  // If so, the job is welcomed or refused later: see HeldLocks::confirm_folders_for.
-  bool awaits_folder_locks(const JobPtr& job, const JobHello& hello);
-  void welcome(const JobPtr& job, JobHello hello);
   bool may_hold_up_mount(const Job& job) const;
   bool overtakes_writes(const Step& step, const UnsentBatch& unsent) const;
   bool is_barred(const Job& job, const UnsentBatch& unsent) const;

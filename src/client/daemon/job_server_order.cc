@@ -20,27 +20,6 @@ bool concerns_bytes_or_times(const Step& step) {
 
 }  // namespace
 
-bool JobServer::awaits_folder_locks(const JobPtr& job, const JobHello& hello) {
-  const std::weak_ptr<Job> weak = job;
-  const auto resume = [self = std::weak_ptr(self_), weak](const Status& granted) {
-    const auto server = self.lock();
-    const JobPtr waiter = weak.lock();
-    if (!server || !waiter || !waiter->socket) return;
-    if (granted) return (*server)->welcome(waiter, waiter->hello);
-    (*server)->send(*waiter, JobRefused{"the servers have not granted the lock on a folder that "
-                                        "the command's caller holds"});
-  };
-  const auto go_on = [resume, executor = retry_.get_executor()](Status granted) {
-    asio::post(executor, std::bind_front(resume, std::move(granted)));
-  };
-  if (!engine_.held_locks().confirm_folders_for({.process = static_cast<pid_t>(job->status.pid),
-                                                 .has_gone = [weak] { return weak.expired(); },
-                                                 .go_on = go_on}))
-    return false;
-  job->hello = hello;
-  return true;
-}
-
 void JobServer::allow(Ino file) {
   barred_files_.erase(barred_files_.find(file));
   send_barred();

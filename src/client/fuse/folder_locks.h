@@ -1,13 +1,16 @@
-// Makes a flock on a folder hold across clients, though the kernel grants it by itself and tells a
+// Makes a flock on a folder hold across machines, though the kernel grants it by itself and tells a
 // FUSE daemon nothing.
 //
-// Before each request is served, /proc is asked whether an open folder has been locked. If its
-// caller has such a lock, or an ancestor has, the request waits until the servers have granted that
-// too. So does the start of a job, whose calls are no such requests. So nothing is read or changed
-// under a lock that another client holds.
+// Any program that has the folder open may lock it at any moment. So from before its open is
+// answered, one of two things is always true:
 //
-// To have flock itself wait or fail, the daemon takes another client's lock in its own kernel. It
-// does so when the folder is opened, since it cannot know when a program is about to lock.
+// - This machine has *claimed* the folder: it holds the lock on the servers. The kernel keeps its
+//   programs apart, and the servers let its users and jobs share that lock (wire/protocol/locks.h).
+// - The daemon holds the kernel's lock, by a descriptor that *stands in* for the other machine's
+//   program. So flock itself waits or fails, while the daemon keeps asking for the claim.
+//
+// A machine that is told of a waiter gives up its claim as soon as it can take the stand-in. So a
+// program that merely has the folder open keeps no colleague waiting for long.
 #pragma once
 
 #include <atomic>
@@ -17,53 +20,46 @@
 #include <shared_mutex>
 
 #include "base/result.h"
-#include "client/daemon/client.h"
-#include "fs/inode.h"
+#include "fs/volume.h"
 
 namespace ahead::client::mount {
 
 class Request;
 struct Handle;
 
-// One user's. For any thread.
+// For any thread. On a shared host, the first user's serves all, as the kernel's lock does.
 class FolderLocks {
  public:
-  explicit FolderLocks(Client& client);
+  FolderLocks();
   ~FolderLocks();
 
+  // For Mutation::offset: see is_of_machine().
+  uint64_t machine() const { return machine_; }
+
   // Before the open of a folder is answered.
-  void note_open(Request& request, const std::shared_ptr<Handle>& handle, int flags);
+  Status note_open(Request& request, const std::shared_ptr<Handle>& handle, int flags);
+  // Returns once a flock of that open folder is safe, as it then stays until note_close().
+  Status make_lockable(Request& request, const std::shared_ptr<Handle>& handle);
+  // It may wait for the servers.
   void note_close(const Handle& handle);
-  // Returns once the servers have granted all that the kernel has to the caller's family.
-  Status confirm_for(Request& request);
 
  private:
   class Folder;
-  struct Opening {
-    std::shared_ptr<Folder> folder;
-    pid_t process = 0;
-  };
   // For threads that may start after the end.
   struct Life {
     std::shared_mutex in_use;
     std::atomic<bool> has_ended = false;
   };
 
-  // `keep_waiting` comes before each pause, and its error ends the wait.
-  Status confirm(pid_t thread, const std::function<Status(bool has_waited_long)>& keep_waiting);
-  // See HeldLocks::confirm_folders_for.
-  bool confirm_in_background(const HeldLocks::StartingJob& job);
-  std::shared_ptr<Folder> find(Ino folder);
-  // Null if too many are open.
-  std::shared_ptr<Folder> add(Request& request, const std::shared_ptr<Handle>& handle);
-  // On a thread of its own, until the folder has been closed.
-  void follow(Folder& folder);
+  void let_go(Folder& folder, Ino ino);
+  // On a thread of its own, until no folder of that volume is open.
+  void follow(VolumeId volume);
 
-  Client& client_;
+  const uint64_t machine_;
   const std::shared_ptr<Life> life_ = std::make_shared<Life>();
   std::mutex mutex_;
-  std::map<Ino, std::shared_ptr<Folder>> folders_;
-  std::map<const Handle*, Opening> openings_;
+  std::map<VolumeId, std::map<Ino, std::shared_ptr<Folder>>> folders_;
+  std::map<const Handle*, std::shared_ptr<Folder>> openings_;
 };
 
 }  // namespace ahead::client::mount

@@ -1,6 +1,7 @@
 #include <dirent.h>
 
 #include "client/fuse/operations.h"
+#include "wire/local/folder_claims.h"
 #include "wire/local/listing_order.h"
 
 namespace ahead::client::mount {
@@ -62,9 +63,11 @@ void renew(std::vector<Snapshot::Entry>& entries, const std::vector<char>& listi
   }
 }
 
+FolderLocks& folder_locks(Request& request) { return request.mount.first.handles.folder_locks(); }
+
 Status close_folder(Request& request, fuse_ino_t, fuse_file_info* file) {
   Handles& handles = request.mount.handles;
-  if (const auto handle = handles.find(file->fh)) handles.folder_locks().note_close(**handle);
+  if (const auto handle = handles.find(file->fh)) folder_locks(request).note_close(**handle);
   handles.close(HandleId{file->fh});
   return {};
 }
@@ -74,9 +77,11 @@ Status open_folder(Request& request, fuse_ino_t node, fuse_file_info* file) {
   AHEAD_TRY(presume_access(request, ino_of(node), R_OK));
   const auto handle = request.mount.handles.open(ino_of(node), node, O_RDONLY);
   handle->listed_by_open = request.walk().has_listed(ino_of(node));
-  request.mount.handles.folder_locks().note_open(request, handle, file->flags);
   file->fh = static_cast<uint64_t>(handle->id);
-  return request.reply(fuse_reply_open, file) ? Status() : close_folder(request, node, file);
+  Status opened = folder_locks(request).note_open(request, handle, file->flags);
+  if (!opened || !request.reply(fuse_reply_open, file))
+    AHEAD_TRY(close_folder(request, node, file));
+  return opened;
 }
 
 auto cookies_by(uint64_t seed) {
@@ -127,8 +132,6 @@ Status read_folder(Request& request, fuse_ino_t node, size_t size, off_t place,
   return {};
 }
 
-}  // namespace
-
 Status list_by_cookies(Request& request, fuse_file_info* file, const void* seed) {
   const auto found = request.mount.handles.find(file->fh);
   AHEAD_TRY(found);
@@ -138,6 +141,23 @@ Status list_by_cookies(Request& request, fuse_file_info* file, const void* seed)
   handle.snapshot.reset();
   request.reply(fuse_reply_ioctl, 0, nullptr, size_t{0});
   return {};
+}
+
+}  // namespace
+
+Status control_folder(Request& request, unsigned command, fuse_file_info* file, const void* bytes) {
+  if (command == kListByCookies) return list_by_cookies(request, file, bytes);
+  if (command == kGetMachineOfLocks) {
+    const uint64_t machine = folder_locks(request).machine();
+    return request.reply(fuse_reply_ioctl, 0, &machine, sizeof machine), Status();
+  }
+  if (command != kClaimFolder) return Error{ENOTTY};
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  // The folder could otherwise be closed before the claim is noted, which would then last for ever.
+  AHEAD_TRY(request.set_interruptible(Interruptible::no));
+  AHEAD_TRY(folder_locks(request).make_lockable(request, *handle));
+  return request.reply(fuse_reply_ioctl, 0, nullptr, size_t{0}), Status();
 }
 
 void add_folder_operations(fuse_lowlevel_ops& operations) {

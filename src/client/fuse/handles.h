@@ -79,7 +79,7 @@ class Handles {
       : share_(share), kernel_files_(kernel_files), last_id_(ids_from) {}
 
   WriteSpool& spool() { return spool_; }
-  // On a shared host, those of the first user serve all.
+  // On a shared host, these two of the first user serve all.
   UntoldLosses& untold_losses() { return untold_losses_; }
   FolderLocks& folder_locks() { return folder_locks_; }
   std::shared_ptr<Handle> open(Ino ino, uint64_t node, int access_mode);
@@ -126,7 +126,7 @@ class Handles {
   uint64_t last_id_;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
-  FolderLocks folder_locks_{share_.client()};  // last, since its threads use the rest
+  FolderLocks folder_locks_;  // last, since its threads use the rest
 };
 
 }  // namespace ahead::client::mount

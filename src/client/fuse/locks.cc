@@ -5,7 +5,6 @@
 #include "client/fuse/operations.h"
 #include "client/fuse/system_call.h"
 #include "client/fuse/workers.h"
-#include "wire/local/listing_order.h"
 #include "wire/protocol/by_inode.h"
 #include "wire/protocol/silent_keeper.h"
 
@@ -263,13 +262,11 @@ Status set_saving(Request& request, uint64_t id, bool saves_each_write) {
 
 Status control(Request& request, fuse_ino_t, unsigned command, void*, fuse_file_info* file,
                unsigned flags, const void* bytes, size_t size, size_t) {
-  if (command == kListByCookies && flags & FUSE_IOCTL_DIR)
-    return list_by_cookies(request, file, bytes);
-  if ((command == kSaveEachWrite || command == kSaveInBackground) && !(flags & FUSE_IOCTL_DIR))
+  if (flags & FUSE_IOCTL_DIR) return control_folder(request, command, file, bytes);
+  if (command == kSaveEachWrite || command == kSaveInBackground)
     return set_saving(request, file->fh, command == kSaveEachWrite);
   JobsLocks from;
-  if (command != kTakeOverLocks || size != sizeof from || flags & FUSE_IOCTL_DIR)
-    return Error{ENOTTY};
+  if (command != kTakeOverLocks || size != sizeof from) return Error{ENOTTY};
   std::memcpy(&from, bytes, sizeof from);
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);

@@ -15,8 +15,8 @@ void add_folder_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 void add_xattr_operations(fuse_lowlevel_ops& operations);
 
-// Answers kListByCookies.
-Status list_by_cookies(Request& request, fuse_file_info* file, const void* seed);
+// Answers an ioctl on a folder.
+Status control_folder(Request& request, unsigned command, fuse_file_info* file, const void* bytes);
 
 inline uint64_t handle_in(fuse_file_info* file) { return file ? file->fh : 0; }
 uint64_t handle_in(const auto&) { return 0; }
@@ -31,11 +31,7 @@ void serve(fuse_req_t raw, Arguments... arguments) {
   if (!user) return void(fuse_reply_err(raw, user.error().code));
   Request request(raw, **user, interruptible);
   request.node = first_node(arguments...);
-  Status status;
-  // The others only finish what their callers have done already.
-  if (interruptible == Interruptible::yes)
-    status = request.mount.handles.folder_locks().confirm_for(request);
-  if (status) status = operation(request, arguments...);
+  const Status status = operation(request, arguments...);
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
 }
 

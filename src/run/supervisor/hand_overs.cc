@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include "run/supervisor/start/region.h"
+#include "wire/local/folder_claims.h"
 #include "wire/local/listing_order.h"
 #include "wire/protocol/by_inode.h"
 
@@ -41,6 +42,9 @@ void hand_over(Description& description, Fd real) {
   // Only a folder takes this. One that is at its start keeps the mount's small offsets.
   if (description.on_mount != Ino::none && offset != 0)
     ::ioctl(real.get(), kListByCookies, &kCookieSeed);
+  // The plain program may lock it unseen. A file refuses this too, and a dead mount everything.
+  if (description.on_mount != Ino::none && !(state.flags & O_NONBLOCK))
+    ::ioctl(real.get(), kClaimFolder);
   ::lseek(real.get(), is_at_end ? 0 : static_cast<off_t>(offset), is_at_end ? SEEK_END : SEEK_SET);
   const bool has_moved_locks =
       real && description.on_mount != Ino::none && move_locks_to_mount(description, real.get());

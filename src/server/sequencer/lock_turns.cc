@@ -102,6 +102,17 @@ bool LockTurns::is_anothers_turn(const Mutation& request, const Lock& wanted,
   return false;
 }
 
+std::optional<Lock> LockTurns::find_waiter(Ino file, const Lock& held) const {
+  const auto found = files_.find(file);
+  if (found == files_.end()) return std::nullopt;
+  for (const Waiter& waiter : found->second.waiters) {
+    if (waiter.last_asked - waiter.since >= kWaitThatEarnsATurn &&
+        find_conflict({held}, waiter.wanted))
+      return waiter.wanted;
+  }
+  return std::nullopt;
+}
+
 void LockTurns::note_closing(uint32_t uid, Ino file, StreamId holder, Time within) {
   if (!has_room(uid, file)) return;
   if (Turns& turns = turns_for(uid, file); turns.closing_until.size() < kMaxLockTurnsOfFile)

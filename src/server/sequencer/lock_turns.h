@@ -33,6 +33,8 @@ class LockTurns {
   // Nothing in `locks` is in the way. If this is true, the request is refused all the same.
   bool is_anothers_turn(const Mutation& request, const Lock& wanted,
                         const std::vector<Lock>& locks);
+  // One who has waited long enough for a turn, and whom `held` keeps out.
+  std::optional<Lock> find_waiter(Ino file, const Lock& held) const;
   void note_closing(uint32_t uid, Ino file, StreamId holder, Time within);
   void note_unlock(Ino file, const Lock& range);
   void tick(Time now);

@@ -189,6 +189,9 @@ Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& te
     const StreamRow* const holder = state_.find(stream_key(conflict->stream));
     conflict->exclusive |= holder && holder->session != caller.session;
   }
+  // So a mount that has claimed a folder's lock learns when to give it up.
+  if (!conflict && is_of_machine(test.wanted))
+    conflict = lock_turns_.find_waiter(test.ino, test.wanted);
   return {.id = id, .conflict = conflict};
 }
 

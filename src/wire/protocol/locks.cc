@@ -30,6 +30,7 @@ bool mapped_apart(const Lock& a, const Lock& b) {
 }
 
 bool conflicts(const Lock& held, const Lock& wanted) {
+  if (is_of_machine(held) && is_of_machine(wanted) && held.offset == wanted.offset) return false;
   return mapped_apart(held, wanted) ||
          (!same_owner(held, wanted) && claim_of(held).excludes(claim_of(wanted)));
 }

@@ -16,6 +16,12 @@ inline constexpr FormatVersion kKeptLocksVersion = 10;
 inline constexpr uint64_t kKeeper = UINT64_MAX;
 inline bool is_kept(const Lock& lock) { return lock.owner == kKeeper && !lock.flock; }
 
+// A flock has no range, so its `offset` may be the random number of a mount instead. Its owner then
+// leaves it to that mount's kernel to keep others there out, and locks with one number do not
+// conflict. To a server before this version they do. See client/fuse/folder_locks.h.
+inline constexpr FormatVersion kMachineLocksVersion = 13;
+inline bool is_of_machine(const Lock& lock) { return lock.flock && lock.offset != 0; }
+
 Lock lock_of(SessionId session, StreamId stream, const Mutation& mutation);
 
 std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& wanted);

@@ -18,6 +18,7 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
+#include "wire/local/folder_claims.h"
 #include "wire/protocol/by_inode.h"
 #include "wire/protocol/silent_keeper.h"
 
@@ -57,9 +58,10 @@ long lend_folder(int fd) {
   });
 }
 
-// The kernel keeps a folder's flock to itself, so the servers know nothing of plain programs'. A
-// job therefore takes both. Once it is committed, a rollback can only repeat this call.
-long lock_folder_in_kernel(int fd, uint32_t mode) {
+// The kernel keeps this machine's programs apart, and the servers keep out other machines'. A job
+// therefore takes both locks. Once it is committed, a rollback can only repeat this call.
+// `machine` is for the servers' lock, which the mount's claim on the folder then does not refuse.
+long lock_folder_in_kernel(int fd, uint32_t mode, uint64_t& machine) {
   const Descriptor& folder = descriptor(fd);
   const auto is_in_kernel = [&] { return folder.shared->is_lent || folder.shared->is_kernel_file; };
   if (!is_in_kernel() && (mode != F_UNLCK || folder.has_kernels_offset))
@@ -68,6 +70,10 @@ long lock_folder_in_kernel(int fd, uint32_t mode) {
   AHEAD_PASS(wait_until_files_committed(kFolderLock));
   const OwnedFd real(fetch_description(*folder.shared));
   if (real.get() < 0) return real.get() == kRestart ? kRestart : -ENOLCK;
+  // If this fails, the kernel's lock is on a dead mount, and the servers must keep out everybody.
+  if (const MayWaitOnMount waiting;
+      mode == F_UNLCK || sys(SYS_ioctl, real.get(), kGetMachineOfLocks, &machine) < 0)
+    machine = 0;
   return sys(SYS_flock, real.get(),
              LOCK_NB | (mode == F_WRLCK   ? LOCK_EX
                         : mode == F_RDLCK ? LOCK_SH
@@ -76,10 +82,10 @@ long lock_folder_in_kernel(int fd, uint32_t mode) {
 
 long try_on_share(int fd, Mutation& lock) {
   const bool is_in_kernel = descriptor(fd).is_folder && lock.has(Mutation::kFlock);
-  if (is_in_kernel) AHEAD_PASS(lock_folder_in_kernel(fd, lock.mode));
+  if (is_in_kernel) AHEAD_PASS(lock_folder_in_kernel(fd, lock.mode, lock.offset));
   const long result = retry_on_restart([&] { return mutate(lock, true); });
   if (is_in_kernel && result < 0)
-    retry_on_restart([&] { return lock_folder_in_kernel(fd, F_UNLCK); });
+    retry_on_restart([&] { return lock_folder_in_kernel(fd, F_UNLCK, lock.offset); });
   return result;
 }
 
@@ -286,13 +292,11 @@ long lock_on_disk(const SyscallArgs& call) {
   return result;
 }
 
-// The mount takes it on the servers before its next answer: see client/fuse/folder_locks.h.
+// The job's caller may share this lock, so it is the mount's: see client/fuse/folder_locks.h.
 long lock_inherited_folder(int fd, int operation) {
-  AHEAD_PASS(lock_on_disk(syscall_args(SYS_flock, fd, operation)));
-  if (operation & LOCK_UN) return 0;
-  const MayWaitOnMount waiting;
-  struct stat status;
-  return sys(SYS_fstat, fd, &status);
+  if (const MayWaitOnMount waiting; !(operation & LOCK_UN))
+    AHEAD_PASS(sys(SYS_ioctl, fd, kClaimFolder));
+  return lock_on_disk(syscall_args(SYS_flock, fd, operation));
 }
 
 }  // namespace
