@@ -1,9 +1,9 @@
-# A `link` brings back a file that a colleague has removed
+# A `link` brought back a file that a colleague has removed
 
-Bug: ledger2, open
+Bug: ledger2
 Found by: a tester who checked clients' records against the promises
 
-**How it shows.** One client removes a file's last name. Another's `link` from that name, or from a descriptor, then succeeds if the caller owns the file or is root. Linux gives `ENOENT`.
+**How it showed.** One client removes a file's last name. Another's `link` from that name, or from a descriptor, then succeeds if the caller owns the file or is root. Linux gives `ENOENT`.
 
 **Cause.** A link names its source by inode. The servers cannot tell a removed file from an `O_TMPFILE` whose mode has been set, so they let an owner link either.
 The mount's second walk, and a job whose source is contended, send no guess of the source's name.
@@ -19,5 +19,12 @@ But a name that always exists began to fail. With a colleague renaming a new fil
 
 That is commoner than the bug, so it was undone. Trying again with the new file would starve against such a colleague.
 
-**What is left to try.** A link that names its source by folder and name, which the servers resolve. That changes the protocol, and the kernel asks the mount to link an inode and not a name.
-The descriptor's case alone needs the mount to remember which open files it made without a name, and to guess the access of all others.
+**Fix.** From version 13 the mount's link has a flag, and its source's folder and name (`wire/protocol/named_links.h`). If the file has lost its last name, the servers link what that name now
+leads to, or give `ENOENT`. The kernel accepts another inode in its answer. Only a file that this mount has made with `O_TMPFILE`, and has not yet linked, goes without the flag.
+A job whose source is contended leaves the link to the mount.
+
+**A wrong guess.** That was not enough for a job. It found the name, its cache then heard of the removal, and it guessed the removed file's access, rightly. It now leaves that to the mount too.
+
+**What remains.** If the daemon cannot see the call, or the source is no regular file, no name is sent. A link that races with a replacement then gives `ENOENT`, as it rarely does on Linux.
+
+**Test.** `tests/system/test_links_to_removed_files.py`.

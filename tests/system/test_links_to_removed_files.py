@@ -22,7 +22,6 @@ def files():
         yield stack
 
 
-@pytest.mark.known_bug("ledger2", controls=["local disk"])
 @pytest.mark.parametrize("where", ["local disk", "plain", "job"])
 def test_a_file_that_has_lost_its_last_name_gets_no_other(lab, files, where):
     """P1, P38. An offer is withdrawn and found not to have been taken. On Linux nobody can take it after that."""
@@ -48,7 +47,6 @@ def test_a_file_that_has_lost_its_last_name_gets_no_other(lab, files, where):
     assert not withdrawn & taken()
 
 
-@pytest.mark.known_bug("ledger2", controls=["job"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("where", ["plain", "job"])
 def test_an_open_file_that_a_colleague_has_removed_cannot_be_linked(lab, where):
@@ -60,3 +58,34 @@ def test_an_open_file_that_a_colleague_has_removed_cannot_be_linked(lab, where):
     taker.read_line(), far.link("--rtt", "1s")
     (near.mount / "offer").unlink(), taker.tell()
     assert "No such file" in taker.finish(status=None).errors
+
+
+REPLACER = """import os, time
+while not os.path.exists("done"):
+    open("next", "w").close(), os.rename("next", "offer"), time.sleep(0.002)"""
+LINKER = """import os
+for number in range(20): os.link("offer", f"taken{number}")"""
+
+
+@pytest.mark.parametrize("way", ["plain", "run"])
+def test_a_name_that_keeps_getting_a_new_file_can_always_be_linked(lab, way):
+    """P1. The file that a look-up has found has always gone by the time that the link arrives."""
+    near, far = lab.client("near"), lab.client("far", "20ms")
+    (near.mount / "offer").touch()
+    replacer = near.start_plain(f"{PYTHON} -c {shlex.quote(REPLACER)}")
+    getattr(far, way)(f"{PYTHON} -c {shlex.quote(LINKER)}")
+    (near.mount / "done").touch(), replacer.finish()
+    assert len(list(near.mount.glob("taken*"))) == 20
+
+
+@pytest.mark.lab(leases=False)
+def test_a_file_that_was_made_without_a_name_gets_one_but_not_again_once_it_has_lost_it(lab):
+    near, far = lab.client("near"), lab.client("far")
+    program = """import os
+file, here = os.open(".", os.O_TMPFILE | os.O_WRONLY), os.open(".", os.O_PATH)
+os.fchmod(file, 0o640)
+for name in "first", "second": os.link(f"/proc/self/fd/{file}", name, dst_dir_fd=here), print(flush=True), input()"""
+    maker = far.start_plain(f"{PYTHON} -c {shlex.quote(program)}", stdin=subprocess.PIPE)
+    maker.read_line(), far.link("--rtt", "1s")
+    (near.mount / "first").unlink(), maker.tell("\n\n")
+    assert "FileNotFoundError" in maker.finish(1).errors and os.listdir(near.mount) == []

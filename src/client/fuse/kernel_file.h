@@ -52,6 +52,7 @@ class KernelFile {
   StalePages stale_pages;
   TruncatingOpens truncating_opens;
   std::atomic<Version> mode_told_at = UINT64_MAX;  // an access version: see kernel_checks.h
+  std::atomic<bool> awaits_name = false;  // O_TMPFILE has made it, and it has not been linked
 
  private:
   std::mutex mutex_;  // nothing is taken under it

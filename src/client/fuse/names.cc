@@ -5,6 +5,7 @@
 #include "client/fuse/operations.h"
 #include "client/fuse/other_users.h"
 #include "wire/local/watch_probe.h"
+#include "wire/protocol/named_links.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -237,10 +238,27 @@ Status save_before_moving(Request& request, Ino folder, const char* name, bool r
 }
 
 Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const char* name) {
-  AHEAD_TRY(save_before_naming(request, ino_of(node)));
-  AHEAD_TRY(request.change(
-      {{.verb = Verb::link, .ino = ino_of(node), .folder = ino_of(folder), .name = name}}));
-  return reply_entry(request, folder, name, request.mount.share.inode(ino_of(node)));
+  Share& share = request.mount.share;
+  Ino file = ino_of(node);
+  AHEAD_TRY(save_before_naming(request, file));
+  const std::shared_ptr<KernelFile> open = request.mount.kernel_files.find(file);
+  const Place source = request.walk().source_of(file);
+  Mutation link{.verb = Verb::link, .ino = file, .folder = ino_of(folder), .name = name};
+  if (!(open && open->awaits_name) &&
+      share.client().version_of(volume_of(file)) >= kNamedLinksVersion) {
+    link.flags = kOnlyIfNamed;
+    // The kernel accepts another inode in the answer, but not another type.
+    if (Inode known; share.cache().find_inode(file, known) && known.is_file())
+      link.to_folder = source.folder, link.to_name = source.name;
+  }
+  AHEAD_TRY(request.change({link}));
+  if (open) open->awaits_name = false;
+  if (Inode now;
+      link.to_folder != Ino::none &&
+      share.cache().find_inode(share.cache().find_name(link.folder, name).value_or(file), now) &&
+      now.is_file())
+    file = now.ino;
+  return reply_entry(request, folder, name, share.inode(file));
 }
 
 template <uint32_t flags>

@@ -87,6 +87,14 @@ Error Walk::give_up_doomed() {
   return start_again();
 }
 
+// A path may also end in /proc/self/fd, or in a symlink.
+Place Walk::source_of(Ino ino) const {
+  const std::optional<Place> way = open_guesses_.way_to(ino);
+  const bool is_named =
+      way && call_ && !call_->paths.empty() && last_name_of(call_->paths[0].text) == way->name;
+  return is_named ? *way : Place{};
+}
+
 bool Walk::is_move() const {
   if (paths_.empty() || paths_[0].goal != Goal::rename_source) return false;
   return paths_[0].start != paths_[1].start ||

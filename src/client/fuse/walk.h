@@ -59,6 +59,8 @@ class Walk {
   Place place_of(Ino ino) const {
     return !by_number_ && found_.ino == ino ? Place{folder_, name_} : Place{};
   }
+  // The name by which the call's first path has led to this inode, if that is known to be so.
+  Place source_of(Ino ino) const;
   // Whether another name is sure to be looked up in what the latest look-up found.
   bool passes_through() const { return goes_on(folder_, name_, found_); }
   // The kernel is about to walk the target of the symlink that was looked up last.

@@ -1,5 +1,7 @@
 #include "wire/protocol/steps.h"
 
+#include "wire/protocol/named_links.h"
+
 namespace ahead::inline wire {
 namespace {
 
@@ -63,9 +65,11 @@ void mutation_fields(auto& visit, auto& m, StepContext& context) {
     case Verb::create:
       if (m.has(Mutation::kCopies)) relative(visit, m.to_folder, context.original);
       return mode_of_creation(visit, m), visit(m.data);
-    case Verb::link:
     case Verb::remove:
       return;
+    case Verb::link:
+      if (!m.has(kOnlyIfNamed)) return;
+      [[fallthrough]];
     case Verb::rename:
       relative(visit, m.to_folder, context.folder);
       return visit(m.to_name);

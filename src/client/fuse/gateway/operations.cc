@@ -5,6 +5,7 @@
 #include <fcntl.h>
 
 #include "client/fuse/gateway/export.h"
+#include "wire/protocol/named_links.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -139,8 +140,13 @@ Status change_names(Request& request, const Mutation& change) {
 }
 
 Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const char* name) {
-  AHEAD_TRY(change_names(
-      request, {.verb = Verb::link, .ino = Ino{node}, .folder = Ino{folder}, .name = name}));
+  const bool can_ask =
+      request.mount.share.client().version_of(volume_of(Ino{node})) >= kNamedLinksVersion;
+  AHEAD_TRY(change_names(request, {.verb = Verb::link,
+                                   .flags = can_ask ? kOnlyIfNamed : 0u,
+                                   .ino = Ino{node},
+                                   .folder = Ino{folder},
+                                   .name = name}));
   return reply_entry(request, request.mount.share.inode(Ino{node}));
 }
 

@@ -252,6 +252,11 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     Plan planned;
     AHEAD_PASS(make_plan(mutation, insist, planned));
     if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;
+    // The cache may have heard of its removal since its name was found.
+    if (Inode source; mutation.verb == Verb::link && !insist) {
+      AHEAD_PASS(read_unguessed_locked(mutation.ino, source));
+      if (source.links == 0) return kUseMount;
+    }
     const PublishedNames published = names_published_by(mutation, planned);
     Change* change;
     AHEAD_PASS(record(mutation, planned, change));
@@ -262,6 +267,8 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     actor().depend_through(job().journal.tail());
     return 0;
   });
+  // With no guess of its source, a link could bring back a file that has just been removed.
+  if (result == kIsContended && mutation.verb == Verb::link && !insist) return kUseMount;
   return result == kIsContended && !access_version ? mutate_unguessed(mutation) : result;
 }
 
