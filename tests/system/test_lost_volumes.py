@@ -88,6 +88,7 @@ def test_a_volume_without_its_folder_is_said_to_be_lost_until_that_is_back(lab):
     fresh_client(lab).plain("echo precious >chip/f")
     lab.server(2, "kill")
     disk = (data(lab, 2) / "volumes").rename(lab.scratch / "disk")
+    (data(lab, 2) / "volumes-are-lost").touch()
     lab.server(2, "start")
     eventually(lambda: health(lab, 2) == "503 volume 1 is lost\n")
     assert "/chip is lost" in ahead(f"cluster status {lab.folder}", status=1).errors
@@ -97,7 +98,7 @@ def test_a_volume_without_its_folder_is_said_to_be_lost_until_that_is_back(lab):
 
     lab.server(2, "kill")
     shutil.rmtree(data(lab, 2) / "volumes")
-    disk.rename(data(lab, 2) / "volumes")
+    disk.rename(data(lab, 2) / "volumes"), (data(lab, 2) / "volumes-are-lost").touch()
     lab.server(2, "start")
     assert fresh_client(lab).plain("cat chip/f").output == "precious\n"
 
@@ -164,8 +165,8 @@ def test_a_store_that_turns_up_is_preferred_to_a_lost_volumes_longer_one(lab):
 
     def found_again():
         for number in 1, 2, 3:
-            shutil.rmtree(data(lab, number) / "cluster")
-            (data(lab, number) / "found").touch()
+            shutil.rmtree(data(lab, number) / "cluster"), shutil.rmtree(data(lab, number) / "log-links", ignore_errors=True)
+            (data(lab, number) / "found").touch(), (data(lab, number) / "volumes-are-lost").touch()
         lab.server("all", "start")
         await_spare(lab.folder, 1)
         admit_users(lab)
@@ -195,8 +196,8 @@ def test_a_lost_volume_can_be_restored_after_a_further_founding(lab):
     """By then its stores have entries, but no root. No log may begin after those, since nobody would have a store for it."""
     def found_again():
         for number in 1, 2, 3:
-            shutil.rmtree(data(lab, number) / "cluster")
-            (data(lab, number) / "found").touch()
+            shutil.rmtree(data(lab, number) / "cluster"), shutil.rmtree(data(lab, number) / "log-links", ignore_errors=True)
+            (data(lab, number) / "found").touch(), (data(lab, number) / "volumes-are-lost").touch()
         lab.server("all", "start")
         admit_users(lab)
         eventually(lambda: all(health(lab, number).endswith("is lost\n") for number in (1, 2, 3)))

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster_rig import admit_users, ahead, data, fresh_client, spare_host
+from cluster_rig import admit_users, ahead, await_spare, data, fresh_client, spare_host
 from harness import BIN, Job, eventually
 from test_membership import found_again
 
@@ -55,6 +55,15 @@ def test_a_group_that_has_lost_most_disks_is_founded_again_on_the_surviving_stor
     if await_service_or_refusal(lab, (1, 2, 3), may_refuse=not settings):
         admit_users(lab)
         assert fresh_client(lab).plain("cat f").output == "kept\n"
+
+
+def test_a_group_whose_etcd_has_survived_needs_no_new_founding(lab):
+    """Its log is whole, so the survivor's power cut costs nothing."""
+    use_an_outside_etcd(lab)
+    await_spare(lab.folder, 1)
+    fresh_client(lab).plain("echo saved >f")
+    lab.server("all", "kill"), lab.server("2,3", "wipe"), lab.server("all", "start")
+    assert fresh_client(lab).plain("cat f; echo more >>f").output == "saved\n"
 
 
 @pytest.mark.parametrize("prefix", ["", "etcd_prefix = 'second/'"], ids=["usual-prefix", "own-prefix"])

@@ -22,6 +22,7 @@ def save_a_file_that_is_forgotten_by(lab, *forgetful):
     client.plain("echo unseen-write >file")
     client.daemon("stop"), lab.server("1,2", "kill")
     for number in forgetful:
+        shutil.rmtree(data(lab, number) / "log-links", ignore_errors=True)  # second names of the files below
         for part in "store", "cluster/etcd", "cluster/parcels":
             shutil.rmtree(data(lab, number) / part)
             (lab.scratch / str(number) / part).rename(data(lab, number) / part)
@@ -65,3 +66,12 @@ def test_a_change_lasts_if_one_server_that_had_it_is_resumed_from_a_snapshot_of_
     listed = ahead(f"snapshot list {lab.folder} /").output
     ahead(f"fsck {lab.folder}")
     assert "saved" in listed or wanted == "a whole share"
+
+
+def test_a_server_that_is_booted_from_the_snapshots_disk_waits_for_the_one_that_has_the_change(lab):
+    """The way round a snapshot of memory."""
+    save_a_file_that_is_forgotten_by(lab, 1)
+    lab.server("1,3", "start")
+    eventually(lambda: "server 2" in state(lab.folder, 3))
+    lab.server(2, "start")
+    assert fresh_client(lab).plain("cat file").output == "unseen-write\n"

@@ -104,9 +104,22 @@ LogPoint newest_store(const PeerView& view) {
   const auto has_root = [](const Report& server) {
     return server.applied > 0 && (server.opened_at || server.newest_version < kLineageVersion);
   };
+  // A member that was cut off may end with entries that a later leader of etcd has replaced with
+  // saved ones. By Raft's rule, a log that ends in a later term has all that this one had
+  // committed.
+  const auto is_overruled = [&](const Report& server) {
+    const auto overrules = [&](const Report& other) {
+      return other.store_open && other.recovery && other.recovery->is_whole && has_root(other) &&
+             other.recovery->founding == server.recovery->founding &&
+             other.recovery->raft_term > server.recovery->raft_term;
+    };
+    return server.recovery && server.recovery->has_unconfirmed &&
+           (overrules(view.self) || std::ranges::any_of(view.heard, overrules));
+  };
   // One from before the last founding may be longer, and still lacks all that was saved since.
   const auto merit = [&](const Report& server) {
-    return std::tuple(has_root(server), server.store_foundings, server.applied);
+    return std::tuple(has_root(server), server.store_foundings, !is_overruled(server),
+                      server.applied);
   };
   const Report* newest = &view.self;
   for (const Report& peer : view.heard) {

@@ -72,15 +72,22 @@ Status BlobFiles::put(const BlobName& name, std::string_view bytes,
                       const std::shared_ptr<const Slot>& slot) {
   if (!slot) return put_in_file(name, bytes);
   // The note comes first, so that on most file systems one commit of the journal serves both.
-  const auto note = open_file(concat(path_of(name), ".", static_cast<uint64_t>(slot->pack->id()),
-                                     ".", slot->offset, ".", slot->size),
-                              O_WRONLY | O_CREAT);
+  const std::string path = concat(path_of(name), ".", static_cast<uint64_t>(slot->pack->id()), ".",
+                                  slot->offset, ".", slot->size);
+  const auto note = open_file(path, O_WRONLY | O_CREAT);
   if (Status synced = slot->pack->sync(slot->offset + slot->size); !synced) {
     note_bad(name, slot);
     return synced;
   }
   AHEAD_TRY(note);
+  add_link(path);
+  add_link(folder_ + "/" + pack_name(slot->pack->id()));
   return sync_path(folder_);
+}
+
+void BlobFiles::add_link(const std::string& path) const {
+  if (!links_.empty())
+    std::ignore = ::link(path.c_str(), (links_ + path.substr(folder_.size())).c_str());
 }
 
 // Two threads may write one blob at once, but only ever the same bytes.
@@ -88,6 +95,7 @@ Status BlobFiles::put_in_file(const BlobName& name, std::string_view bytes) cons
   const std::string path = path_of(name);
   const auto file = open_file(path, O_WRONLY | O_CREAT);
   AHEAD_TRY(file);
+  add_link(path);
   if (const Status written = write_all(file->get(), bytes); !written) {
     return Error{written.error().code, path + ": " + written.error().message};
   }

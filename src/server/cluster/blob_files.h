@@ -27,6 +27,9 @@ class BlobFiles {
   explicit BlobFiles(std::string folder) : folder_(std::move(folder)) {}
 
   const std::string& folder() const { return folder_; }
+  // From now on put() gives its files a second name there, if it can: see log_links.h. Call it
+  // before any other thread uses this.
+  void link_into(std::string folder) { links_ = std::move(folder); }
   // Call it once no server can go back to a release that knows no packs.
   void use_packs();
 
@@ -57,12 +60,14 @@ class BlobFiles {
 
   std::string path_of(const BlobName& name) const;
   Status put_in_file(const BlobName& name, std::string_view bytes) const;
+  void add_link(const std::string& path) const;
   Result<std::string> get_from_file(const BlobName& name) const;
   Result<std::string> get_from_earlier_pack(const BlobName& name);
   std::shared_ptr<const Slot> find(const BlobName& name) const;  // under mutex_
   void note_bad(const BlobName& name, const std::shared_ptr<const Slot>& slot);
 
   const std::string folder_;
+  std::string links_;
 
   mutable std::mutex mutex_;  // never held over a system call
   bool uses_packs_ = false;

@@ -28,6 +28,7 @@ void ClusterLog::start(Position applied, LogListener& listener) {
     self.store_open = true;
     self.opened_at = origin_.has_root ? std::optional(origin_.point) : std::nullopt;
     self.store_foundings = origin_.foundings;
+    self.recovery = origin_.recovery;
     self.applied = applied;
     self.released = 0;
   });
@@ -137,6 +138,11 @@ Result<bool> ClusterLog::accept_store() {
   if (!context_.config.guest && context_.peers.view().self.has_no_past) context_.peers.join(id);
   if (const Report self = context_.peers.view().self; self.has_no_past || self.founding_id != id)
     return false;
+  // This server was told to found the group again, but the others have gone on with the old log.
+  if (const auto& recovery = origin_.recovery;
+      recovery && recovery->has_unconfirmed && recovery->founding == id) {
+    return Error{EXDEV, "its store has entries that the group may not have committed"};
+  }
   // One that is merely behind the start is replaced like any that the log no longer reaches.
   if (id != FoundingId::none && origin_.founding != id && origin_.point != start &&
       origin_.point.position >= start.position) {

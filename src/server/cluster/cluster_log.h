@@ -19,6 +19,7 @@ class ClusterLog final : public Log {
     FoundingId founding{};  // see LineageRow
     uint64_t foundings = 0;
     bool has_root = false;
+    std::optional<Recovery> recovery;
   };
 
   ClusterLog(const Context& context, Origin origin, std::function<bool()> has_stuck_read,

@@ -12,6 +12,8 @@
 #include "server/cluster/disk_health.h"
 #include "server/cluster/etcd/tip.h"
 #include "server/cluster/local_member.h"
+#include "server/cluster/log_links.h"
+#include "server/cluster/log_recovery.h"
 #include "server/cluster/reconfiguration.h"
 #include "server/cluster/snapshots.h"
 #include "server/cluster/trimming.h"
@@ -289,6 +291,7 @@ struct Node::Parts {
     while (rest(stop, kUpkeepInterval)) {
       std::ignore =
           trimmer.turn(stop, 1 + host.guests);  // it fails while etcd does, which others report
+      if (!options.host) refresh_log_links(options.data);
       lender.take_back_abandoned();
       publish_cluster_version();
     }
@@ -344,6 +347,8 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   Parts* const parts =
       new Parts{std::move(options), self, *doubt, *credentials, *for_etcd, *peer_tls};
   std::unique_ptr<Node> node(new Node(std::unique_ptr<Parts>(parts)));
+  if (!parts->options.host && parts->config.runs_member())
+    parts->blobs.files().link_into(linked_blobs(parts->options.data));
   AHEAD_TRY(parts->peers.start([parts](const PeerRequest& request) {
     return std::visit([parts](const auto& asked) { return parts->serve(asked); }, request);
   }));
@@ -429,7 +434,8 @@ std::unique_ptr<Log> Node::open_log(Store& store) {
   const auto share = store.latest().get(share_key());
   const bool has_root = share && store.latest().get(inode_key(root_of(share->volume)));
   const uint64_t foundings = store.latest().get(lineage_key()).value_or(LineageRow{}).foundings;
-  const ClusterLog::Origin origin{store.point(), store.founding(), foundings, has_root};
+  const ClusterLog::Origin origin{store.point(), store.founding(), foundings, has_root,
+                                  recovery_of(store)};
   auto log = std::make_unique<ClusterLog>(parts_->context, origin,
                                           std::bind_front(&Store::has_stuck_read, &store), [this] {
                                             parts_->set_log(nullptr, nullptr);

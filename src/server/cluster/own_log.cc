@@ -6,6 +6,7 @@
 #include "base/durable.h"
 #include "base/fd.h"
 #include "server/cluster/checksum.h"
+#include "server/cluster/peers/config.h"
 #include "server/log/saved_mark.h"
 
 namespace ahead::server::cluster {
@@ -14,7 +15,6 @@ namespace {
 enum class LogId : uint64_t { none = 0 };
 
 constexpr char kOwnLogFile[] = "/store/own-log", kIdFile[] = "/log/id";
-constexpr char kLogIsLostFile[] = "log-is-lost";  // the operator's word
 
 struct OwnLog {
   LogId id{};                        // none in a store that has yet to claim one

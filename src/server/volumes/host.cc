@@ -11,7 +11,9 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "server/cluster/checksum.h"
+#include "server/cluster/log_recovery.h"
 #include "server/volumes/mover.h"
+#include "server/volumes/own_volumes.h"
 #include "server/volumes/reception.h"
 #include "server/volumes/salvage.h"
 #include "server/volumes/wall_keeper.h"
@@ -114,6 +116,8 @@ Status Host::open() {
             " is empty: is its disk mounted? To start afresh, as for a restore, create the file '",
             cluster::kFoundFile, "' in it")};
   }
+  AHEAD_TRY(claim_volumes_folder(config.data));
+  if (premises_.cluster) AHEAD_TRY(cluster::prepare_new_founding(config.data, *premises_.cluster));
   if (premises_.cluster && may_found) AHEAD_TRY(take_over_from_single_server());
   if (premises_.cluster && exists(config.data + "/log")) {
     return Error{EINVAL, config.data + " has a single server's log: see docs/operate/cluster.md"};

@@ -35,6 +35,25 @@ TEST(Admission, NeedsAMajorityOfSoundDisks) {
   EXPECT_EQ(judge_return(view_of(3, {witness(2, 7)}), true).verdict, wait);
 }
 
+TEST(Admission, AFoundingPassesOverALongerStoreWhoseEndALaterLeaderMayHaveReplaced) {
+  const auto survivor = [](ServerId id, Position applied, Recovery recovery) {
+    return Report{.id = id,
+                  .store_open = true,
+                  .applied = applied,
+                  .opened_at = LogPoint{TermId{id}, applied},
+                  .recovery = recovery};
+  };
+  PeerView view =
+      view_of(5, {survivor(2, 90, {.raft_term = 4, .is_whole = true, .has_unconfirmed = true}),
+                  survivor(3, 80, {.raft_term = 5, .is_whole = true})});
+  EXPECT_EQ(newest_store(view).position, 80);
+  view.heard[1].recovery->is_whole = false;
+  EXPECT_EQ(newest_store(view).position, 90);
+  view.heard[1].recovery->is_whole = true;
+  view.heard[0].recovery->has_unconfirmed = false;
+  EXPECT_EQ(newest_store(view).position, 90);
+}
+
 TEST(Admission, TheLongestLogResumesFirstAndOnlyABareMajority) {
   PeerView view = view_of(3, {witness(2, 7), witness(3, 7)});
   view.self.tip_term = 2, view.self.tip_index = 10;

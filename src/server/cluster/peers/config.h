@@ -15,6 +15,10 @@ namespace ahead::server::cluster {
 // An empty file of this name in the data folder lets a server help found a cluster, or start alone
 // with an empty disk, once.
 inline constexpr char kFoundFile[] = "found";
+// This one does so whatever the disk holds: see log_recovery.h.
+inline constexpr char kFoundAgainFile[] = "found-again";
+// With this one, the operator gives up the writes that only a missing or damaged log has.
+inline constexpr char kLogIsLostFile[] = "log-is-lost";
 // With this one, the operator vouches, once, that the disk is the server's latest.
 inline constexpr char kVouchFile[] = "vouch";
 

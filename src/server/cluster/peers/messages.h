@@ -21,6 +21,16 @@ struct Sighting {
 };
 
 // How a server is doing. Peers ask many times a second, which is also how they know it is alive.
+// What became of a store when its own disk's log was played onto it: see log_recovery.h.
+struct Recovery {
+  FoundingId founding{};         // of that log
+  uint64_t raft_term = 0;        // of the log's last entry
+  bool is_whole = false;         // the store has all of that log
+  bool has_unconfirmed = false;  // it has entries that the group may never have committed
+
+  AHEAD_FIELDS(founding, raft_term, is_whole, has_unconfirmed)
+};
+
 struct Report {
   ServerId id = 0;
   std::string client_address;
@@ -67,11 +77,12 @@ struct Report {
   std::optional<LogPoint> opened_at;  // where its store was, for a log that is to be founded on it
   uint64_t store_foundings = 0;       // that store's LineageRow::foundings
 
-  Position copying_from = 0;       // the store that it is copying has at least so many entries
-  bool has_full_volume = false;    // some other volume of its group lies on a nearly full disk
-  bool has_spent_reserve = false;  // see Log::has_spent_reserve()
-  bool has_hung_disk = false;      // no probe has finished for some seconds
-  bool is_leaving = false;         // see AskReport::is_to_leave
+  Position copying_from = 0;         // the store that it is copying has at least so many entries
+  bool has_full_volume = false;      // some other volume of its group lies on a nearly full disk
+  bool has_spent_reserve = false;    // see Log::has_spent_reserve()
+  bool has_hung_disk = false;        // no probe has finished for some seconds
+  bool is_leaving = false;           // see AskReport::is_to_leave
+  std::optional<Recovery> recovery;  // of its store, for a log that is to be founded on it
 
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
@@ -89,7 +100,7 @@ struct Report {
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
   AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps, founding_id, has_no_past, opened_at,
                      store_foundings, copying_from, has_full_volume, has_spent_reserve,
-                     has_hung_disk, is_leaving)
+                     has_hung_disk, is_leaving, recovery)
 };
 
 struct Nothing {
