@@ -22,6 +22,9 @@ a second after the copy had followed.
 Two windows remain, by reading, and the comparison closes both within about a second. A server may miss the offer, and become the sequencer before it has asked anybody.
 And a `chmod` *during* the restore, between the pin and the new ghosts, is overwritten by those.
 
+**Both were closed later, with no new format.** A copy that is too old shows itself: a volume's path leads through the folder, and its `above` lacks it. A mending that is under way has the root
+there twice. A change of the folder now waits in either case. What is left is a `chmod` between the end of the folder's restore and its pin, which no sequencer knows to be special.
+
 ## Others of the kind
 
 | Seen | Cause | Now |

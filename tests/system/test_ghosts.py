@@ -113,6 +113,33 @@ def test_a_restored_folder_guards_the_volumes_below_though_its_group_is_slow_to_
         assert lab.client("bob", user="1002:1002").plain("cat projects/live/chip/rtl/f").output == "secret\n"
 
 
+@pytest.mark.lab(servers=3, groups=3)
+def test_a_chmod_of_a_restored_folder_waits_for_a_sequencer_that_has_missed_the_new_table(lab):
+    """Its table names the lost folder above /projects/live/chip, and with group 1 down it gets no other."""
+    root = lab.client("root", user="0:0")
+    lab.volume("create", "projects", group=2)
+    root.plain("mkdir -m 755 projects/live")
+    lab.volume("create", "projects/live/chip", group=3)
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    root.daemon("stop")
+    old_table = (data(lab, 2) / "volumes/table").read_bytes()
+    lab.server(2, "wipe"), (data(lab, 2) / "found").touch(), lab.server(2, "start")
+    ahead(f"restore {lab.folder} file --volume projects", lab.scratch)
+    root.daemon("start")
+    eve = lab.client("eve", user="1005:1005", settings=HASTY)
+    reader = eve.start_plain("echo in; read; cat later", cwd="projects/live/chip", stdin=subprocess.PIPE)
+    writer = root.start_plain("echo in; read; echo later >later", cwd="projects/live/chip", stdin=subprocess.PIPE)
+    closer = root.start_plain("echo in; read; chmod 700 .", cwd="projects/live", stdin=subprocess.PIPE)
+    reader.read_line(), writer.read_line(), closer.read_line()
+    lab.server("1,2", "stop"), lab.server(3, "pause")
+    (data(lab, 2) / "volumes/table").write_bytes(old_table), (data(lab, 2) / "vouch").touch()
+    lab.server(2, "start"), lab.server(3, "resume")
+    closer.tell()
+    has_closed = closer.finish(None).status == 0
+    writer.tell(), writer.finish(), reader.tell()
+    assert reader.finish(None).output == ("" if has_closed else "later\n")
+
+
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("way", ["volume by volume", "all at once"])
 @pytest.mark.parametrize("when", ["once the table is back", "at once"])

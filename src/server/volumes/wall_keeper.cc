@@ -1,6 +1,7 @@
 #include "server/volumes/wall_keeper.h"
 
 #include <filesystem>
+#include <ranges>
 #include <set>
 
 #include "base/log.h"
@@ -56,6 +57,30 @@ std::vector<NameGhost> erasures_for(const State& state, const VolumeTable& table
   return erasures;
 }
 
+// A restore gives folders new numbers, and then gives those to each volume below them: first in the
+// table, where the root is there twice meanwhile, and then as ghosts. Until this server's copy of
+// the table shows both steps done, a change that went by that copy could miss such a volume.
+bool has_unplaced_volume_below(const State& state, const VolumeTable& table, Ino folder) {
+  const VolumeEntry* const own = table.find(volume_of(folder));
+  const std::string top = !own || own->path.empty() ? "" : own->path + "/";
+  const auto has_folder_on_path = [&](const VolumeEntry& below) {
+    Ino at = root_of(volume_of(folder));
+    for (const auto name :
+         std::views::split(std::string_view(below.path).substr(top.size()), '/')) {
+      if (at == folder) return true;
+      const auto next = state.get(name_key(at, std::string_view(name.begin(), name.end())));
+      if (!next || is_volume_root(next->ino)) return false;
+      at = next->ino;
+    }
+    return false;
+  };
+  return std::ranges::any_of(table.volumes, [&](const VolumeEntry& below) {
+    if (!below.is_attached || below.above.empty() || !below.path.starts_with(top)) return false;
+    if (std::ranges::count(below.above, folder) == 0) return has_folder_on_path(below);
+    return std::ranges::count(below.above, Ino::root) > 1;
+  });
+}
+
 }  // namespace
 
 Result<UpdateGhost> sequencers_view_of(const Resident& volume, const cluster::AskGhost& ask) {
@@ -91,11 +116,14 @@ cluster::Caller& WallKeeper::caller() {
 bool WallKeeper::turn(const Resident& volume) {
   WallChange change;
   std::optional<InodeRow> folder;
+  bool may_miss_one = false;
   std::ignore = volume.with_server([&](Server& server, Store& store) {
     if (server.office() == Epoch::none) return Status();
     const auto state = store.snapshot();
     change = state->get(wall_change_key()).value_or(WallChange{});
     if (change.stage != Stage::over) folder = state->get(inode_key(change.folder));
+    may_miss_one =
+        folder && has_unplaced_volume_below(*state, *premises_.directory.table(), change.folder);
     return Status();
   });
   if (!folder) return false;
@@ -110,13 +138,13 @@ bool WallKeeper::turn(const Resident& volume) {
     // back.
     const bool is_awaited =
         wall_of(*folder) == change.wall && Clock::now() < seen.since + kSettleWithin;
-    if (tell_volumes_below(*folder, update) || !is_awaited) next = Stage::over;
+    if ((tell_volumes_below(*folder, update) && !may_miss_one) || !is_awaited) next = Stage::over;
   } else if (Clock::now() >
              seen.since + (change.stage == Stage::proposed ? kLoosenWithin : kMakeWithin)) {
     next = Stage::settling;
   } else if (change.stage == Stage::proposed) {
     update.loosened = change.wall;
-    if (tell_volumes_below(*folder, update)) next = Stage::allowed;
+    if (!may_miss_one && tell_volumes_below(*folder, update)) next = Stage::allowed;
   }
   if (next == change.stage) return true;
   std::ignore = volume.with_server([&](Server& server, Store&) {
