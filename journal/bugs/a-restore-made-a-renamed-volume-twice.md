@@ -8,7 +8,7 @@ at its old path, with old files and rights. A renamed volume of group 1 stayed l
 
 **Cause.** Read in the code: `ShareRestore::find_or_create` goes by the path alone, though the table has the number.
 
-**Fix.** None yet: it is open. 7ce8850e gave each of the backup's volumes the path that its number has in the table. That passed, but [took strangers for the backup's volumes](a-restore-takes-another-renamed-volume-for-the-backups.md), and was undone.
-What is left to try is to follow only a volume that is lost, has the backup's share id, or is in this restore's marker.
+**Fix.** 7ce8850e gave each of the backup's volumes the path that its number has in the table. That passed, but [took strangers for the backup's volumes](a-restore-takes-another-renamed-volume-for-the-backups.md), and was undone.
+A restore now follows a volume only where a share's id proves it the same, and otherwise asks: see [restores-that-ask](../restores-that-ask.md).
 
 **Test.** `test_a_volume_that_was_renamed_since_the_backup_is_there_once` in `test_restores_beside_survivors.py`.

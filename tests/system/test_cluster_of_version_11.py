@@ -35,5 +35,10 @@ def test_its_single_server_starts_with_everything_in_its_packs(lab, archive):
     ahead(f"fsck {lab.folder}")
 
 
+def test_a_restore_says_that_its_backup_has_no_quotas_or_schedules(lab, archive):
+    unpack_with_lists(lab, archive)
+    assert "no quotas and no snapshot schedules" in ahead(f"restore {lab.folder} usb/monday", lab.scratch).errors
+
+
 def test_its_backup_of_only_the_changes_is_restored(lab, archive):
     restore_with_lists(lab, archive).plain(compare("chip/large"))

@@ -30,6 +30,16 @@ def test_a_group_can_be_added_after_the_restore(lab):
         assert fresh_client(lab, settings=["discover_servers = true"]).plain("cat chip/file", timeout=60).output == "saved\n"
 
 
+def test_a_volume_is_restored_on_its_own_emptied_group(lab):
+    lab.volume("create", "chip", group=2)
+    fresh_client(lab).plain("echo saved >chip/file")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lose_every_disk(lab)
+    ahead(f"restore {lab.folder} file", lab.scratch)
+    assert lab.volumes()["/chip"]["group"] == 2
+    assert fresh_client(lab).plain("cat chip/file").output == "saved\n"
+
+
 def copy_of_folder(lab):
     copy = lab.scratch / "copy"
     shutil.copytree(lab.folder, copy, ignore=lambda _, names: {name for name in names if name == "data" or name.endswith("sock")})

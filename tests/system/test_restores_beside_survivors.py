@@ -73,7 +73,6 @@ def test_a_survivor_that_has_been_emptied_and_closed_is_kept_as_it_is(lab, case)
     assert bob_reads(lab, "readme teams/chip/plan") == "old\n"
 
 
-@pytest.mark.known_bug("rescue3", controls=("control",))
 @trigger("survivor", "lost")
 def test_a_volume_that_was_renamed_since_the_backup_is_there_once(lab, case):
     """P134, P232. The table, which group 2 has kept, has it under its number."""
@@ -117,3 +116,69 @@ def test_a_volume_follows_a_root_that_held_nothing_else(lab):
     assert "root volume has been lost" in restore(lab, "--volume tools", status=1).errors
     restore(lab, "--volume /", status=0), restore(lab, "--volume tools", status=0)
     assert bob_reads(lab, "tools/cc") == "old\n"
+
+
+def test_a_lost_root_is_called_lost_and_takes_no_name_unasked(lab):
+    """P294. A name would bar its restore."""
+    lose_group_1(lab, back_up(lab))
+    assert lab.volumes()["/"]["state"].startswith("lost")
+    for path in "scratch", "tools":
+        assert "root volume has been lost" in ahead(f"volume create {lab.folder} {path}", status=1).errors
+    restore(lab)
+    assert lab.volumes()["/"]["state"] == "served"
+    assert bob_reads(lab, "readme tools/cc teams/chip/plan") == "old\n" * 3
+
+
+def test_volumes_that_have_swapped_names_keep_them(lab):
+    """P134."""
+    root = back_up(lab)
+    lab.volume("create", "kits --mode 755", group=1)
+    root.plain("umask 022; echo kit >kits/cc")
+    ahead(f"backup {lab.folder} sunday", lab.scratch)
+    for paths in "tools spare", "kits tools", "spare kits":
+        lab.volume("rename", paths)
+    lose_group_1(lab, root)
+    restore(lab)
+    assert bob_reads(lab, "tools/cc kits/cc") == "kit\nold\n"
+
+
+@pytest.mark.parametrize("answer, paths", [("--same 2", ["/", "/kits", "/teams/chip"]),
+                                           ("--other 2", ["/", "/kits", "/teams/chip", "/tools"])])
+def test_a_restore_asks_about_a_renamed_volume_that_it_cannot_place(lab, answer, paths):
+    """P134. After the first restore no volume has the id of the backup's share any more."""
+    root = back_up(lab)
+    lose_group_1(lab, root), restore(lab)
+    lab.volume("rename", "tools kits")
+    root.daemon("start"), lose_group_1(lab, root)
+    assert "give --same 2" in restore(lab, status=1).errors
+    assert lab.volumes()["/"]["state"].startswith("lost")
+    assert "All the rest is done" in restore(lab, answer, status=1).errors
+    assert sorted(lab.volumes()) == paths
+    assert bob_reads(lab, "kits/cc" if "same" in answer else "tools/cc") == "old\n"
+
+
+def test_a_restore_ends_beside_a_survivor_of_an_earlier_restore(lab):
+    """P85. That one has neither the backup's share id nor its times."""
+    root = back_up(lab)
+    lose_group_1(lab, root), restore(lab)
+    root.daemon("start"), root.plain("touch teams/chip; echo new >teams/chip/plan")
+    lose_group_1(lab, root)
+    assert "All the rest is done" in restore(lab, status=1).errors
+    assert bob_reads(lab, "tools/cc teams/chip/plan") == "old\nnew\n"
+    ahead(f"backup {lab.folder} monday", lab.scratch)
+
+
+@pytest.mark.parametrize("then", ["start it", "go without"])
+def test_a_restore_stops_while_a_survivors_group_is_down(lab, then):
+    """P89, P90. Only that group knows that the folder above has been closed."""
+    root = back_up(lab)
+    root.plain("chmod 700 teams; umask 022; echo secret >teams/chip/prices")
+    lose_group_1(lab, root)
+    lab.server(2, "stop")
+    assert "--without-group 2" in restore(lab, "--volume / --patience 2s", status=1).errors
+    if then == "go without":
+        assert "backup's rights" in restore(lab, "--volume / --patience 2s --without-group 2", status=0).errors
+        assert bob_reads(lab, "readme") == "old\n"
+    else:
+        lab.server(2, "start"), restore(lab)
+        assert bob_reads(lab, "readme teams/chip/prices") == "old\n"

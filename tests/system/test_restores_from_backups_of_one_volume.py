@@ -5,7 +5,6 @@ from harness import ahead
 from test_restores_beside_survivors import back_up, bob_reads, lose_group_1
 
 
-@pytest.mark.known_bug("closing2", controls=("control",))
 @pytest.mark.lab(servers=2, groups=2)
 @trigger("volume_first")
 def test_the_root_volume_is_restored_after_another_from_its_own_backup(lab, case):

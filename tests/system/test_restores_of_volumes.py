@@ -25,7 +25,7 @@ def test_a_volume_within_another_survivor_works_after_the_root_volume_was_lost(l
     lose_disk(lab, 1)
     eventually(lambda: lab.volumes()["/projects/chip"]["sequencer"] and lab.volumes()["/tools"]["sequencer"])
     if way == "volume create":
-        lab.volume("create", "projects")
+        lab.volume("create", "projects --empty")  # which gives up the root's files, and not its own
     else:
         ahead(way.replace("restore", f"restore {lab.folder} file"), lab.scratch)
     bob = lab.client("bob", settings=HASTY)
@@ -77,7 +77,7 @@ def test_an_interrupted_restore_of_one_volume_names_the_survivors_in_it(lab):
     lose_disk(lab, 2)
     lab.server(3, "pause")
     restore = f"restore {lab.folder} file --volume projects"
-    job = lab.adopt(Job(f"exec {BIN}/ahead {restore}", lab.scratch))
+    job = lab.adopt(Job(f"exec {BIN}/ahead {restore} --without-group 3", lab.scratch))
     eventually(lambda: "no answer from the servers of volume 2" in job.errors)
     job.kill()
     lab.server(3, "resume")
@@ -86,7 +86,7 @@ def test_an_interrupted_restore_of_one_volume_names_the_survivors_in_it(lab):
 
 
 @pytest.mark.lab(servers=2, groups=2)
-@pytest.mark.parametrize("command", ["restore {} file --volume /", "volume create {} board --group 1", "group add {} 127.0.0.1:9"])
+@pytest.mark.parametrize("command", ["restore {} file --volume /", "volume create {} board --group 1 --empty", "group add {} 127.0.0.1:9"])
 def test_commands_wait_for_a_group_that_the_first_has_forgotten(lab, command):
     """Or else they would pass over its volumes, or give their numbers, or its own, to others."""
     lab.volume("create", "chip", group=2)
@@ -101,7 +101,7 @@ def test_commands_wait_for_a_group_that_the_first_has_forgotten(lab, command):
     lab.server(2, "start")
     job.finish()
     if "restore" not in command:
-        lab.volume("create", "chip")
+        lab.volume("create", "chip --empty")
     assert lab.client("bob").plain("cat chip/f").output == "kept\n"
 
 
@@ -262,7 +262,7 @@ def test_a_nested_survivor_works_though_no_table_says_that_it_was_finished(lab, 
         (data(lab, server) / "volumes/table").write_bytes(half_made)
     lose_disk(lab, 1), lab.server("2,3", "start")
     if way == "volume create":
-        lab.volume("create", "projects")
+        lab.volume("create", "projects --empty")  # which gives up the root's files, and not its own
     else:
         ahead(f"restore {lab.folder} file --volume /", lab.scratch)
     assert lab.client("bob", settings=HASTY).plain("cat projects/chip/f").output == "kept\n"

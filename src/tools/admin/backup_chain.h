@@ -18,6 +18,10 @@ class BackupChain {
   const BackupReader& newest() const { return files_.front(); }
   // Each comes after the one above it.
   const std::vector<BackupVolume>& volumes() const { return volumes_; }
+  // One for each of those, which are to be restored there.
+  void set_paths(std::span<const std::string> paths) {
+    for (size_t i = 0; i < paths.size(); i++) volumes_.at(i).path = paths[i];
+  }
   const std::vector<BackupReader>& files() const { return files_; }
 
   // Pieces that have every name, inode and extended attribute of the newest backup, unchecked.

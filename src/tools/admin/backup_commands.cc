@@ -190,6 +190,10 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
   head.moment = std::ranges::min_element(sources, {}, &BackupSource::moment)->moment();
   for (const BackupSource& source : sources) {
     if (!source.is_live()) head.marks.push_back(source.mark());
+    const VolumeId id = volume_of(source.mark().root);
+    const auto link = reach_as_administrator(arguments, id);
+    AHEAD_TRY(link);
+    AHEAD_TRY(assign(head.settings.emplace_back(), read_settings(**link, id)));
   }
   AHEAD_TRY(writer->add(head));
   const bool reads_live = std::ranges::any_of(sources, &BackupSource::is_live);
@@ -367,6 +371,12 @@ std::vector<Command> backup_commands() {
         {"--path PATH", "Restore only this file or folder, into a share that may be in use"},
         {"--to PATH", "Where to put it, if not where it was; it never replaces anything"},
         {"--volume PATH", "Restore only this volume, which must be empty or absent"},
+        {"--same N...", "The share's volume N is the backup's volume N, renamed or changed since"},
+        {"--other N...", "The share's volume N is not the backup's, which is made beside it"},
+        // Off, since the folders may have been closed since the backup. Give it if the group cannot
+        // be started. There is no gain to measure. See journal/restores-that-ask.md.
+        {"--without-group N...",
+         "If that group is down, give the folders above its volumes the backup's rights"},
         patience},
        restore_backup},
   };

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/fd.h"
+#include "tools/admin/volume_settings.h"
 #include "wire/protocol/messages.h"
 
 namespace ahead::tools {
@@ -69,11 +70,13 @@ struct BackupPiece {
   Ino begins_difference_of{};
   VolumeId last_retired{};  // in the first piece: the highest number that no volume may have again
   std::vector<BackupVolume> lacking;  // in the first piece: those that were down
+  // In the first piece, one for each volume. A backup from before format version 13 has none.
+  std::vector<VolumeSettings> settings;
 
   AHEAD_FIELDS(chunks, inodes, pages, xattrs, last)
   AHEAD_ADDED_FIELDS(cluster, revocations, moment, base, base_path, hashes, volumes,
                      roots_with_snapshots, parents_of_volumes, counts_left_out, authority, lists,
-                     marks, begins_difference_of, last_retired, lacking)
+                     marks, begins_difference_of, last_retired, lacking, settings)
 };
 
 // Writes to "`path`.partial", so nothing is at `path` until the whole backup is durable.

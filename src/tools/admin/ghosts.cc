@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "server/cluster/peers/caller.h"
+#include "tools/admin/restore_plan.h"
 #include "tools/admin/volumes.h"
 
 namespace ahead::tools {
@@ -42,10 +43,13 @@ Status add_ghosts(Caller& caller, const std::vector<std::string>& servers, const
   return {};
 }
 
-void warn_of_unknown_rights(const std::string& volumes, const Error& why) {
-  std::cerr << "The folders above " << volumes
-            << " get the backup's rights, though they may have been closed since (" << why.message
-            << ").\n";
+// It may have been finished, and used, just before the table was lost. If it has no root, it has no
+// copies of folders either.
+Result<bool> has_root(const Arguments& arguments, const VolumeEntry& half_made,
+                      Clock::duration patience) {
+  const auto link = reach_as_administrator(arguments, half_made.id, patience);
+  AHEAD_TRY(link);
+  return (*link)->welcome().root.is_folder();
 }
 
 }  // namespace
@@ -54,10 +58,7 @@ Result<Ghosts> ghosts_of_folders_in(const Arguments& arguments, VolumeId volume,
                                     Clock::duration patience) {
   const auto root = reach_as_administrator(arguments);
   AHEAD_TRY(root);
-  if (volume == VolumeId::root) {
-    const Status heard = await_forgotten_groups(arguments, **root);
-    if (!heard) warn_of_unknown_rights("other groups' volumes", heard.error());
-  }
+  if (volume == VolumeId::root) AHEAD_TRY(await_forgotten_groups(arguments, **root));
   const auto table = read_volume_table(arguments, **root);
   AHEAD_TRY(table);
   const auto tls = strongest_tls(arguments.text("DIR"));
@@ -66,21 +67,35 @@ Result<Ghosts> ghosts_of_folders_in(const Arguments& arguments, VolumeId volume,
   AHEAD_TRY(listed);
   Caller caller(*tls);
   Ghosts ghosts;
-  std::map<GroupId, Status> groups;
   for (const VolumeEntry& below : table->volumes) {
-    if (!below.is_attached || std::ranges::count(below.above, root_of(volume)) == 0) continue;
-    Status& asked = groups[below.group];
+    if (std::ranges::count(below.above, root_of(volume)) == 0 || below.is_deleted() ||
+        below.path.ends_with(kAbandoned) || !table->find_group(below.group))
+      continue;
     // A group that has lost its disks may know only servers that have been replaced since.
-    if (asked && below.group != kFirstGroup) offer_table(arguments, **root, below.id);
+    if (below.group != kFirstGroup) offer_table(arguments, **root, below.id);
     std::vector<std::string> servers = table->servers_of(below.id);
     // A table that another group has given back may name group 1's lost servers.
     if (below.group == kFirstGroup) std::ranges::copy(*listed, std::back_inserter(servers));
-    for (const auto end = Clock::now() + patience; asked; std::this_thread::sleep_for(100ms)) {
-      const Status added = add_ghosts(caller, servers, below, volume, ghosts);
-      if (added) break;
-      if (Clock::now() > end) asked = added;
+    const bool may_skip = names_number(arguments, "--without-group", below.group);
+    const Clock::duration wait = may_skip ? 0s : patience;
+    const auto has_ghosts =
+        below.is_attached ? true : has_root(arguments, below, std::max<Clock::duration>(wait, 2s));
+    if (has_ghosts && !*has_ghosts) continue;
+    Status asked = has_ghosts ? Status() : has_ghosts.error();
+    for (const auto end = Clock::now() + wait; has_ghosts; std::this_thread::sleep_for(100ms)) {
+      asked = add_ghosts(caller, servers, below, volume, ghosts);
+      if (asked || Clock::now() > end) break;
     }
-    if (!asked) warn_of_unknown_rights("/" + below.path, asked.error());
+    if (asked) continue;
+    if (!may_skip) {
+      return Error{asked.error().code,
+                   concat("only /", below.path, " knows whether the folders above it have been ",
+                          "closed since the backup, and ", asked.error().message, ": start group ",
+                          below.group, ", or give --without-group ", below.group,
+                          " to give them the backup's rights")};
+    }
+    std::cerr << "The folders above /" << below.path
+              << " get the backup's rights, though they may have been closed since.\n";
   }
   return ghosts;
 }

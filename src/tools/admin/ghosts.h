@@ -7,7 +7,7 @@
 namespace ahead::tools {
 
 // What the volumes below have of that volume's folders. They keep it until those are pinned anew.
-// A group that does not answer within `patience` is left out, with a warning.
+// It fails if a group does not answer within `patience`, unless --without-group names it.
 Result<Ghosts> ghosts_of_folders_in(const Arguments& arguments, VolumeId volume,
                                     Clock::duration patience);
 

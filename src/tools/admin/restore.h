@@ -5,6 +5,7 @@
 #include "tools/admin/backup_chain.h"
 #include "tools/admin/cluster_folder.h"
 #include "tools/admin/look_up.h"
+#include "tools/admin/restore_marker.h"
 
 namespace ahead::tools {
 
@@ -26,10 +27,5 @@ inline bool awaits_restore(const Inode& root) {
 
 // `root` is that of a volume, or of one of its snapshots.
 Result<bool> has_unfinished_restore(client::DirectLink& link, Ino root);
-// The name that is in the share's root while a restore has other volumes still to do, or "".
-Result<std::string> marker_of_unfinished_restore(client::DirectLink& link, Ino root);
-// Call it before a lost volume gets a new root, which such a restore would take for its own work.
-// Whatever then restores that volume takes the word back.
-Status tell_restore_of_loss(client::DirectLink& root, VolumeId id, bool is_lost);
 
 }  // namespace ahead::tools

@@ -274,8 +274,8 @@ Result<bool> mend_volumes_below(const Arguments& arguments, const VolumeEntry& t
 // finished. Unless that is known to have happened, one whose group is down must not keep its path
 // from being used.
 Result<bool> has_files(const Arguments& arguments, const VolumeEntry& volume) {
-  const Arguments hasty({{"DIR", {arguments.text("DIR")}}, {"--patience", {"5s"}}});
-  const auto link = reach_as_administrator(volume.is_disputed ? arguments : hasty, volume.id);
+  const auto link = volume.is_disputed ? reach_as_administrator(arguments, volume.id)
+                                       : reach_within_seconds(arguments, volume.id);
   if (link) return (*link)->welcome().root.size > 0;
   if (!volume.is_disputed) return false;
   return Error{link.error().code,
@@ -313,6 +313,8 @@ Status create(const Arguments& arguments, ParentTime parent_time, const Numberin
   const auto unchanged =
       change_volume_table(arguments, **link, [](VolumeTable&) { return Status(); });
   AHEAD_TRY(unchanged);
+  if (!arguments.has("--empty") && is_root_lost(arguments, **link, *unchanged))
+    return Error{ENOENT, concat(kRootIsLost, "; to give its files up, add --empty")};
   if (const auto present = volume_at(*unchanged, path)) {
     const auto mended =
         mend(arguments, *present, arguments.has("--empty") ? std::optional(*root) : std::nullopt);
@@ -515,6 +517,7 @@ Status list(const Arguments& arguments) {
   AHEAD_TRY(survey);
   if (const Status added = list_undone_deletions(arguments, *survey); !added)
     std::cerr << "The list may lack a volume: " << added.error().message << "\n";
+  note_lost_root(arguments, *survey);
   arguments.has("--json") ? survey->print_json() : survey->print();
   return {};
 }
@@ -559,7 +562,7 @@ std::vector<Command> volume_commands() {
         // Off, since it gives files up for good. Give it to use the path again when the volume is
         // in no backup. There is no gain to measure. See
         // journal/bugs/an-empty-store-passed-for-a-volume.md.
-        {"--empty", "If PATH is a volume that has been lost, give its files up"},
+        {"--empty", "If the volume at PATH, or the root volume, has been lost, give its files up"},
         patience},
        [](const Arguments& arguments) { return create(arguments, ParentTime::now, {}); }},
       {"volume move",

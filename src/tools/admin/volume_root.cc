@@ -68,4 +68,36 @@ Status check_nothing_opens(const Arguments& arguments, const Inode& replaced) {
                            "give --mode and --owner, or remove the folder"};
 }
 
+Result<std::unique_ptr<client::DirectLink>> reach_within_seconds(const Arguments& arguments,
+                                                                 VolumeId volume) {
+  return reach_as_administrator(arguments, volume, std::chrono::seconds(5));
+}
+
+bool had_a_name(const VolumeEntry& volume) {
+  return volume.id != VolumeId::root && volume.is_attached && !volume.is_changing_name;
+}
+
+bool is_root_lost(const Arguments& arguments, client::DirectLink& root, const VolumeTable& table) {
+  const Inode& top = root.welcome().root;
+  if (top.version != 0 || top.size != 0) return false;
+  bool has_named_volume = false;
+  for (const VolumeEntry& volume : table.volumes) {
+    if (!had_a_name(volume)) continue;
+    has_named_volume = true;
+    // If it has the same share's id, the root has only gone back to before its first change.
+    const auto link = reach_within_seconds(arguments, volume.id);
+    if (!link) break;
+    if ((*link)->welcome().root.is_folder())
+      return (*link)->welcome().cluster != root.welcome().cluster;
+  }
+  return has_named_volume;
+}
+
+void note_lost_root(const Arguments& arguments, VolumeSurvey& survey) {
+  VolumeSurvey::Row& row = survey.rows.front();
+  if (row.state != "served" || row.status.inodes > 1) return;
+  const auto root = reach_within_seconds(arguments, VolumeId::root);
+  if (root && is_root_lost(arguments, **root, survey.table)) row.state = kVolumeIsLost;
+}
+
 }  // namespace ahead::tools
