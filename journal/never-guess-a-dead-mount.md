@@ -38,7 +38,7 @@ In `ahead shell`, killing the mapper is not enough: its parent may have been tol
 | Kill the mapper's process group | It takes `make -k`, or an editor that has run the command, for a child's sake |
 | Mark that group, and kill a member only when it destroys something | Chosen |
 
-Held output has no process left to kill, since its writer may have exited. So a shell does not hold output for a file that it has handed to a plain program, unless that appends. Each such write now waits a round trip.
+Held output has no process left to kill, since its writer may have exited. So a shell does not hold output for a file that it has inherited or has handed to a plain program, unless that appends or is its own standard output or error. Each such write now waits a round trip.
 
 ## What it costs
 

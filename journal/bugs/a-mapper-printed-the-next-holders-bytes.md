@@ -12,7 +12,8 @@ before any call that could pass something on.
 
 **Cost.** At most two such waits a second, for a job that holds locks and reads mapped files from the mount.
 
-**What remains.** By reading, a `write` straight from the mapping that is already waiting for its page when the link comes back.
+**A `write` straight from the mapping** could still be waiting for its page when the link came back, and printed the next holder's bytes in 2 tries of 2. So a mapper with locks now touches what it is going to send before it
+confirms them (`test_jobs_with_lost_locks.py`). By reading, the kernel could still drop such a page between the two.
 
 **A wrong first try.** It asked only after a new connection, and the test still failed. Presumably the connection outlasts such a cut.
 

@@ -50,11 +50,10 @@ print(list_some(), os.lseek(3, 0, os.SEEK_SET), len(os.listdir(3)))""", "3<folde
 def test_a_job_whose_first_guess_fails_after_a_restart_keeps_its_working_folder(lab):
     office, centre = lab.client("office"), lab.client("centre")
     office.run("mkdir folder; echo old >folder/file"), office.run("ls; cat file", cwd="folder")
-    centre.plain("echo new >folder/file")
     starter = "import os, sys; print(flush=True), input(), os.execv(sys.argv[1], sys.argv[1:])"
     job = office.start_plain(f"exec {PYTHON} -c '{starter}' {BIN}/ahead run -- /bin/cat file", cwd="folder",
                              stdin=subprocess.PIPE)
-    job.read_line(), office.link("--cut"), job.tell(), await_rest(job)
+    job.read_line(), office.link("--cut"), centre.plain("echo new >folder/file"), job.tell(), await_rest(job)
     office.daemon("stop"), office.link("--heal"), office.daemon("start")
     assert job.finish().output == "new\n"
 

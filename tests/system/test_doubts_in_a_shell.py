@@ -9,9 +9,10 @@ MAPS = 'pages = mmap.mmap(file := os.open("data", os.O_RDWR), 0); pages[0] = 65\
 WAITS = 'print("has", 6 * 7, flush=True), time.sleep(600)'
 
 
-def start_shell(office):
+def start_shell(office, redirection=""):
     office.plain("echo old | tee data >original")
-    terminal = Terminal([BIN / "ahead", "shell", "--", "bash", "--norc"], office.mount, {"PS1": "prompt> ", "HISTFILE": ""})
+    terminal = Terminal(["/bin/sh", "-c", f"exec {BIN}/ahead shell -- bash --norc {redirection}"], office.mount,
+                        {"PS1": "prompt> ", "HISTFILE": ""})
     terminal.expect("prompt> ")
     terminal.type("sleep 600 & bystander=$!\n", "prompt> ")
     return terminal
@@ -48,14 +49,16 @@ os.wait(), subprocess.run(["rm", "original"]), os.unlink("original")""")
     assert_goes_on(terminal)
 
 
-@pytest.mark.parametrize("prelude", ["mmap.mmap(1, 0, prot=mmap.PROT_READ)", "os.system('setpriv true')"],
-                         ids=["mapped", "handed over"])
-def test_only_the_writer_of_an_unanswered_write_is_killed(lab, prelude):
+@pytest.mark.parametrize("prelude, of_shell, of_writer", [
+    pytest.param("mmap.mmap(1, 0, prot=mmap.PROT_READ)", "", "1<>data", id="mapped"),
+    pytest.param("os.system('setpriv true')", "", "1<>data", id="handed over"),
+    pytest.param("None", "3<>data", ">&3", id="inherited")])
+def test_only_the_writer_of_an_unanswered_write_is_killed(lab, prelude, of_shell, of_writer):
     office, data = lab.client("office"), lab.client("centre").mount / "data"
-    terminal = start_shell(office)
+    terminal = start_shell(office, of_shell)
     writer = pausing_python(lab, f"""kept = {prelude}
 os.write(2, b"has %d" % 42), input(), os.write(1, b"new"), time.sleep(600)""")
-    terminal.type(f"({writer} 1<>data); echo writer $?\n", "has 42")
+    terminal.type(f"({writer} {of_writer}); echo writer $?\n", "has 42")
     office.link("--rtt", "2s"), terminal.type("\n")
     eventually(lambda: data.read_text() == "new\n")
     office.link("--cut-down"), office.daemon("kill"), data.write_text("old\n")

@@ -327,8 +327,9 @@ long FileOps::write(const SyscallArgs& call) const {
                         bytes.size() <= kLargestWrite && !program().size_limit &&
                         make_steady(steady) >= 0;
   // If the daemon died with held output, its writer might have gone, and only the whole shell could
-  // be ended for it. A description that is still counted has been handed over by this job.
-  const bool must_have_writer = job().settings.is_shell && is_inherited_from_share(to) && to.shared;
+  // be ended for it. That is right only for the shell's own output.
+  const bool must_have_writer =
+      job().settings.is_shell && is_inherited_from_share(to) && !to.is_standard;
   if (as_change == kMustWait)
     return holdable && !must_have_writer ? write_stream(call, steady) : write_stream_now(call, to);
   if (const long held = holdable ? append_to_log(fd, steady) : kMustWait; held != kMustWait)
