@@ -11,7 +11,11 @@ Found by: a tester of the fixes to the mount
 
 **Cost.** A file that has been mended without a truncation or an `fsync` fails one `rename`.
 
-**What remains.** The note is the daemon's memory, so a restart forgets it. A job's `rename` of a file that a plain program has closed does not read it.
+**Later.** The note was only in the daemon's memory, and jobs did not read it. It is now a file in the client's folder. A job's `rename` or `link` is left to the mount if it names the file, or a folder that was above it at the loss.
+Sending all of a job's renames of folders there, as for an open file's loss, would have rolled each back for as long as one note stayed unread.
+
+A test of that found a third way. Stores that are still in the kernel's pages go with the daemon, and the linker's `rename` on the new mount succeeded. So a file gets a note at the first page that could be stored to, until its last writer has gone.
+The next daemon of the same boot fails one `rename` by which such a file would replace another, even if nothing had been stored. It does not fail an `fsync`, since before Linux 6.6 every database that is read has such a note.
 
 **Other ways.** Keeping the `OpenInode` would keep its count of losses, and fail every later `fsync` of a job's.
 

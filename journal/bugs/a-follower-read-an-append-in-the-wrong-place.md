@@ -1,6 +1,6 @@
 # A follower of a log read a local append in the place of a colleague's
 
-Bug: tclient6. **Fixed only for a file that is opened with `O_APPEND` on a workstation, from Linux 6.6 on.**
+Bug: tclient6.
 Found by: a tester of clients under faults
 
 **How it showed.** Two clients appended to a log, one of them through `O_RDWR | O_APPEND`. A reader on that one's mount got lines doubled and torn. The saved file was right.
@@ -25,3 +25,9 @@ before Linux 6.6 or on a shared host.
 
 **Later.** Every writable descriptor became direct from Linux 6.6 on ([page-keeper](../page-keeper.md#readers)). Older kernels still have the bug: `test_an_append_is_not_shown_in_the_place_of_a_colleagues`
 hides the flag from the daemon, and is expected to fail. Direct descriptors there would refuse `mmap` to every file that is open for reading and writing, and so break SQLite, LMDB and linkers.
+
+**Later still.** On older kernels every descriptor is now direct that only writes, or is opened with `O_APPEND`. The second kind cannot be mapped shared there. Those kernels leave a direct write's old bytes in the page cache, so
+the daemon drops the pages before it answers, if anybody has opened the file for reading. Its earlier rule, to drop only what had been read since the last write, was enough for appends alone.
+
+That leaves `O_RDWR` with `fcntl` or `RWF_APPEND`. Such an append waits, on a guess that the file ends where the kernel has put it, and otherwise gives `ESTALE`. Refusing so for write-only descriptors too would have hit `make >log`, which sets `O_APPEND` by `fcntl`.
+Until the daemon has dropped the page, a mapping can show the refused bytes, but only beyond the size that the kernel knows.

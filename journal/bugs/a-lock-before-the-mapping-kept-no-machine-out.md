@@ -35,10 +35,10 @@ against 79 s at f3797b30, on a busy machine. It is not known how much of that is
 and [stalled on small numbers](a-locked-files-stores-were-saved-byte-by-byte.md). Saving the locked ranges whole and comparing the rest was weighed, but not built: all three would stay for stores outside those ranges.
 No comparison tells a byte that was left alone from one that was stored with its old value. Leaving out only the ranges that other machines have locked may work, but the mount is not told of them.
 
-**What remains.** In the two cases that have no mark or no conflict, stores to one page from two machines can undo each other.
+**Later.** In the two cases that have no mark or no conflict, a page that would undo another machine's stores is [refused](../seen-pages.md).
 
 **What was weighed.** Marking the lock at the first page does nothing if both machines lock before either maps. FUSE tells of no `mmap`, and a READ that took a lock would hold a page for which another taker's drop waits.
 
-**Test.** `tests/system/test_locks_beside_mappings.py`, also with LMDB itself. Its expected failures show what remains.
+**Test.** `tests/system/test_locks_beside_mappings.py`, also with LMDB itself.
 
 **Wrong guesses.** Python's `lmdb` seemed to show that LMDB is safe. It begins a read as it opens a database, whose lock is refused on the second machine.

@@ -1,39 +1,21 @@
 """A file that one machine has mapped and locked is kept from others, even if they lock before they map, as LMDB does."""
 import ctypes.util
-import subprocess
 
 import pytest
 from harness import ahead
-from restart_rig import pausing_python
+from pages_rig import each_way, finish, set_aside, start, start_paused
 
-each_way = pytest.mark.parametrize("how", ["start", "start_plain"])
 needs_lmdb = pytest.mark.skipif(not ctypes.util.find_library("lmdb"), reason="needs liblmdb")
-
-
-def start(client, how, text):
-    return getattr(client, how)(pausing_python(client.lab, text), stdin=subprocess.PIPE)
-
-
-def start_paused(client, how, text):
-    job = start(client, how, text)
-    assert job.read_line() == "ready\n", job.errors
-    return job
-
-
-def finish(job):
-    job.tell()
-    return job.finish().output
-
 
 OPEN = 'file = os.open("table", os.O_RDWR)'
 LOCK, MAP = "fcntl.lockf(file, fcntl.LOCK_EX, 4, at)", "pages = mmap.mmap(file, 0)"
 STORE, WRITE = "pages[at:at + len(record)] = record", "os.pwrite(file, record, at)"
-UPDATES = {"locked_first": ([LOCK, MAP], [], [MAP, STORE]), "other_locked_first": ([MAP, LOCK], [], [MAP, STORE]),
+UPDATES = {"other_locked_first": ([MAP, LOCK], [], [MAP, STORE]),
            "written": ([MAP, LOCK], [], [WRITE]), "mapped_first": ([MAP, LOCK], [MAP], [STORE])}
 
 
 @each_way
-@pytest.mark.parametrize("case", list(UPDATES)[1:])
+@pytest.mark.parametrize("case", UPDATES)
 def test_two_machines_that_lock_their_own_records_of_a_mapped_page_keep_both(lab, how, case):
     """P12, P44."""
     office, centre = lab.client("office"), lab.client("centre")
@@ -53,28 +35,27 @@ os.fsync(file), waited or pause()""")
     assert centre.plain("cat table").output == "AAAABBBB"
 
 
-@pytest.mark.known_bug("keep4", race=True)
-@each_way
-def test_two_machines_keep_both_records_if_neither_has_locked_since_it_mapped_their_page(lab, how):
-    test_two_machines_that_lock_their_own_records_of_a_mapped_page_keep_both(lab, how, "locked_first")
-
-
-@pytest.mark.known_bug("keep4", race=True)
 @each_way
 @pytest.mark.parametrize("other", [f"{MAP}; {STORE}", WRITE], ids=["stores", "writes"])
-@pytest.mark.parametrize("size", ["8", "80M"])
-def test_two_machines_keep_both_records_if_both_lock_before_either_maps(lab, how, other, size):
-    """P12. The larger file has more pages than could be copied."""
+@pytest.mark.parametrize("size, other_locks", [("8", "early"), ("80M", "early"), ("8", "late")])
+def test_a_machine_that_locked_its_record_before_it_mapped_the_page_keeps_it_or_is_told(lab, how, other, size, other_locks):
+    """P12, P44. No lock keeps the other machine out, since none was asked for with the file mapped."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain(f"printf -- -------- >table; truncate -s {size} table")
-    second = start_paused(centre, how, f'at, record = 4, b"BBBB"\n{OPEN}\n{LOCK}\npause()\n{other}\nos.fsync(file)')
+    steps = [LOCK, "pause()"] if other_locks == "early" else ["pause()", LOCK]
+    second = start_paused(centre, how, "\n".join(['at, record = 4, b"BBBB"', OPEN, *steps, other, "os.fsync(file)"]))
     first = start_paused(office, how, f"""import select
 at, record = 0, b"AAAA"\n{OPEN}\n{LOCK}\n{MAP}\npages[::4096]\n{STORE}
 print("ready", flush=True)
 while not select.select([0], [], [], 0)[0]: {STORE}
 os.fsync(file)""")
-    finish(second), finish(first)
-    assert centre.plain("head -c 8 table").output == "AAAABBBB"
+    second.tell(), second.finish(None), first.tell(), first.finish(None)
+    saved = centre.plain("head -c 8 table").output
+    for client, program, record in (office, first, "AAAA"), (centre, second, "BBBB"):
+        if program.status == 0:
+            assert record in saved
+        else:
+            assert "Input/output error" in program.errors and record.encode() in set_aside(client)
 
 
 @each_way

@@ -19,7 +19,7 @@ while time.time() < end:
     time.sleep(random.random() / 100)""")
 
 
-@pytest.mark.parametrize("mode", ["ab", pytest.param("a+b", marks=needs_direct_mappings), pytest.param("r+b", marks=needs_direct_mappings)])
+@pytest.mark.parametrize("mode", ["ab", "a+b", pytest.param("r+b", marks=needs_direct_mappings)])
 def test_a_follower_reads_what_the_log_holds_while_two_clients_append(lab, mode):
     here, there = lab.client("here", "4ms"), lab.client("there", "2ms")
     here.plain(": >log")
@@ -34,25 +34,49 @@ def test_a_follower_on_a_shared_host_reads_what_the_log_holds_while_two_clients_
     follow_while_both_append(lab, lab.shared_host("here", "4ms"), there, mode)
 
 
-@pytest.mark.known_bug("tclient6", controls=["new"])
 @pytest.mark.parametrize("kernel", ["old", pytest.param("new", marks=needs_direct_mappings)])
-def test_an_append_is_not_shown_in_the_place_of_a_colleagues(lab, kernel):
-    """A mapping stands in for a read that is under way. The daemon mends the page within a second, so there are many rounds."""
+@pytest.mark.parametrize("mode", ["a+b", "wb", "w+b"])
+def test_an_append_is_not_shown_in_the_place_of_a_colleagues(lab, kernel, mode):
+    """A mapping stands in for a read that is under way. The daemon mends the page within a second, so there are many rounds.
+
+    An old kernel must cache the appends of a file that was opened to be read and written. So one that it has misplaced is refused."""
     there = lab.client("there")
     if kernel == "old":
         pretend_old_kernel(lab)
-    assert lab.client("here").plain(python(f"""import mmap, os
+    assert lab.client("here").plain(python(f"""import errno, fcntl, mmap, os
 for name in map(str, range(20)):
-    log = open(name, "a+b", 0)
-    log.write(b"12"), os.fsync(log)
-    page = mmap.mmap(log.fileno(), 2, prot=mmap.PROT_READ)
+    log = open(name, "{mode}", 0)
+    fcntl.fcntl(log, fcntl.F_SETFL, os.O_APPEND), log.write(b"12"), os.fsync(log)
+    page = mmap.mmap(os.open(name, os.O_RDONLY), 2, prot=mmap.PROT_READ)
     log.truncate(1), page[0]
     with open("{there.mount}/" + name, "ab") as colleagues: colleagues.write(b"T")
-    log.write(b"H")
+    try: log.write(b"H")
+    except OSError as error:
+        assert {kernel == "old" and mode == "w+b"} and error.errno == errno.ESTALE
+        os.fstat(log.fileno()), log.write(b"H")
     seen = page[1:]
     os.fsync(log)
     assert open(name).read() == "1TH"
     if seen == b"H": print(name)""")).output == ""
+
+
+@pytest.mark.parametrize("kernel", ["old", pytest.param("new", marks=needs_direct_mappings)])
+def test_a_write_only_descriptor_and_a_mapping_see_each_others_bytes(lab, kernel):
+    """LMDB writes its first pages so."""
+    if kernel == "old":
+        pretend_old_kernel(lab)
+    here = lab.client("here")
+    here.plain("truncate -s 8192 table")
+    here.plain(python("""import mmap, os
+pages, writer = mmap.mmap(os.open("table", os.O_RDWR), 0), os.open("table", os.O_WRONLY)
+for turn in range(1, 20):
+    pages[turn] = pages[4096 + turn] = turn
+    for at in 100 + turn, 4196 + turn:
+        os.pwrite(writer, bytes([turn]), at)
+        assert pages[at] == turn
+pages.flush()"""))
+    saved = (lab.client("there").mount / "table").read_bytes()
+    assert saved[:20] == saved[100:120] == saved[4096:4116] == saved[4196:4216] == bytes(range(20))
 
 
 def follow_while_both_append(lab, here, there, mode):

@@ -1,6 +1,7 @@
 """Who hears that a mapping's stores were refused, once the descriptor that it was made from has been closed."""
 import pytest
-from harness import PYTHON, ahead
+from harness import PYTHON, ahead, eventually
+from restart_rig import has_no_batches
 
 MAPPER = """
 import ctypes, os
@@ -39,12 +40,17 @@ def test_the_next_fsync_hears_of_the_refused_stores_of_a_program_that_has_ended(
 
 
 @pytest.mark.parametrize("naming", ["mv new/copy saved", "mv new/copy other", "ln new/copy other", "mv new other"])
-def test_a_closed_file_whose_stores_were_refused_is_not_given_a_name_unawares(lab, naming):
+@pytest.mark.parametrize("how, restarts", [("plain", False), ("plain", True), ("run", False), ("run", True)])
+def test_a_closed_file_whose_stores_were_refused_is_not_given_a_name_unawares(lab, naming, how, restarts):
     """P2. Once that has been said, or the file has been emptied, it can be."""
     ann = lab.client("ann")
     ahead(f"quota set {lab.folder} / 256KiB"), ann.plain("mkdir new unrelated; echo good >saved")
     mapper = f"""{PYTHON} -c '{MAPPER}os.close(file), ctypes.memset(pages, ord("x"), size.value), libc.munmap(pages, size)'"""
-    ann.plain(mapper, cwd="new"), ann.plain("mv unrelated moved")
-    assert "quota" in ann.plain(naming, status=1).errors
+    ann.plain(mapper, cwd="new")
+    if restarts:
+        eventually(lambda: len(list(ann.folder.glob("state/lost/*-*"))) == 0 and has_no_batches(ann))
+        ann.daemon("kill"), ann.daemon("start")
+    getattr(ann, how)("mv unrelated moved")
+    assert "quota" in getattr(ann, how)(naming, status=1).errors
     assert ann.plain("cat saved; ls").output.split() == ["good", "moved", "new", "saved"]
     ann.plain(mapper, cwd="new"), ann.plain(f"echo better >new/copy; {naming}")

@@ -1,4 +1,4 @@
-"""A lock on part of a file takes nothing from how its mapping's stores are saved."""
+"""A lock on part of a file leaves its mapping's pages to be saved whole, or not at all."""
 import subprocess
 
 from controls import trigger
@@ -14,15 +14,19 @@ def mapper(lab, case, script):
 
 
 @trigger("locked")
-def test_a_store_is_saved_whole_over_a_colleagues_earlier_write(lab, case):
-    """P2, P99. The cut only keeps the mount from renewing the page, which it does within about a second."""
+def test_a_store_is_never_mixed_with_a_colleagues_earlier_write(lab, case):
+    """P2, P44, P99. The cut only keeps the mount from renewing the page, which it does within about a second."""
     office, centre = lab.client("office"), lab.client("centre")
     office.plain("printf 0000 >table")
     script = 'pages[0], print(flush=True), input()\npages[:4] = b"0022"\nprint(flush=True), input(), pages.flush()'
     program = office.start_plain(mapper(lab, case, script), stdin=subprocess.PIPE)
     program.read_line(), office.link("--cut"), centre.plain("printf 1100 1<>table")
-    program.tell(), program.read_line(), office.link("--heal"), program.tell(), program.finish()
-    assert centre.plain("cat table").output == "0022"
+    program.tell(), program.read_line(), office.link("--heal"), program.tell()
+    if case == "control":
+        program.finish()
+    else:
+        assert "Input/output error" in program.finish(1).errors
+    assert centre.plain("cat table").output == ("0022" if case == "control" else "1100")
 
 
 @trigger("locked")

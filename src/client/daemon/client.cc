@@ -180,6 +180,9 @@ class Daemon final : public Client {
               });
             }};
   }
+  void heed_untold_losses(ConcernsLoss concerns_loss) override {
+    asio::post(io_, [this, test = std::move(concerns_loss)] { jobs_.lossy_files().heed(test); });
+  }
   std::shared_ptr<void> note_mapped_file(Ino file, SaveStores save_stores) override {
     call<bool>([&](auto done) {
       jobs_.mapped_files().add(file, save_stores);

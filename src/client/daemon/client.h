@@ -93,6 +93,10 @@ class Client {
                                                std::function<bool(StreamId)> is_used) = 0;
   // While the result lasts, the file is one of the LossyFiles.
   virtual std::shared_ptr<void> note_lossy_file(Ino file) = 0;
+  // A job's change for which this holds is left to the mount. It is called on the client's own
+  // thread, and must not wait.
+  using ConcernsLoss = std::function<bool(const Mutation&, const CacheView&)>;
+  virtual void heed_untold_losses(ConcernsLoss concerns_loss) = 0;
   // Has the stores to a file's mappings saved, and holds its argument until then. It must not wait.
   using SaveStores = std::function<void(std::shared_ptr<void>)>;
   // While the result lasts, the file is one of the MappedFiles, and jobs can see that.

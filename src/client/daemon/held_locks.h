@@ -23,6 +23,7 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "client/daemon/bystanders.h"
+#include "client/daemon/part_locks.h"
 #include "wire/protocol/batch.h"
 
 namespace ahead::client {
@@ -121,6 +122,8 @@ class HeldLocks {
   // Nothing while one of those jobs is in a long write to the file. Otherwise none begins until the
   // result has gone, and the writes that were taken meanwhile have been judged.
   std::optional<std::shared_ptr<void>> admit_write(Ino file, std::vector<StreamId> guards);
+
+  PartLocks parts_of_jobs;
 
  private:
   // A process that has opened the file afresh, and had no older descriptor. Both are in clock

@@ -323,6 +323,7 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
     if (lock) unsent.batch.expires = Expiry{};
     if (lock) bytes += kMutationBytes;
     if (!lock || lock->verb != Verb::lock || lock->has(Mutation::kOnlyTests)) continue;
+    locks.parts_of_jobs.note(*job->stream, *lock);
     unsent.takes_lock |= lock->mode != F_UNLCK;
     if (lock->mode != F_WRLCK) unsent.follows = locks.last_batch();
   }
@@ -375,6 +376,7 @@ void JobServer::send_unsent(const JobPtr& job) {
   }
   if (!job->socket && !locks.end_job(*job->stream, wake)) return;
   barred_jobs_.erase(job);
+  if (!job->socket) locks.parts_of_jobs.end_job(*job->stream);
   if (!job->socket) engine_.closed_files().end_job(*job->stream);
   if (!job->socket) free_locks_once_quiet(job);
   // Timers and unanswered questions keep the job for longer, and must not keep its descriptors.

@@ -6,15 +6,19 @@
 #include <functional>
 #include <set>
 
+#include "client/daemon/client.h"
 #include "client/daemon/held_locks.h"
 #include "wire/local/cache_view.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
 
+// It also asks the mount about losses that have outlasted their files' descriptors.
+//
 // For the engine's thread.
 class LossyFiles {
  public:
+  void heed(Client::ConcernsLoss concerns_loss) { concerns_loss_ = std::move(concerns_loss); }
   void add(Ino file) { files_.insert(file); }
   void remove(Ino file) { files_.erase(files_.find(file)); }
 
@@ -24,6 +28,7 @@ class LossyFiles {
 
  private:
   std::multiset<Ino> files_;
+  Client::ConcernsLoss concerns_loss_;
 };
 
 }  // namespace ahead::client

@@ -109,13 +109,6 @@ bool Handles::is_running(Ino ino) {
   });
 }
 
-bool Handles::is_executed(Ino ino) {
-  const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(handles_, [&](const auto& open) {
-    return open.second->is_execves && open.second->inode->ino() == ino;
-  });
-}
-
 void Handles::drain(Ino ino) {
   if (const auto open = open_inode(ino)) open->drain();
 }

@@ -8,7 +8,6 @@
 #include "client/fuse/folder_locks.h"
 #include "client/fuse/open_inode.h"
 #include "client/fuse/page_keeper.h"
-#include "client/fuse/untold_losses.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::client::mount {
@@ -40,7 +39,6 @@ struct Handle {
   std::shared_ptr<void> writing;           // see Client::note_writer
   bool reads = false, writes = false;
   std::atomic<bool> runs = false;  // it is execve's, or has been found mapped as code
-  std::atomic<bool> is_execves = false;
   std::atomic<bool> has_outlived_opener = false;
   std::atomic<pid_t> opener = 0, last_closer = 0;
   std::atomic<pid_t> last_writer = -1;    // of a call, not a page
@@ -79,8 +77,7 @@ class Handles {
       : share_(share), kernel_files_(kernel_files), last_id_(ids_from) {}
 
   WriteSpool& spool() { return spool_; }
-  // On a shared host, these two of the first user serve all.
-  UntoldLosses& untold_losses() { return untold_losses_; }
+  // On a shared host, those of the first user serve all.
   FolderLocks& folder_locks() { return folder_locks_; }
   std::shared_ptr<Handle> open(Ino ino, uint64_t node, int access_mode);
   void close(HandleId id);
@@ -100,7 +97,6 @@ class Handles {
   bool is_only_handle(const Handle& handle);  // of its inode, whoever has that open
   // As a program, or as a library of the process that opened it.
   bool is_running(Ino ino);
-  bool is_executed(Ino ino);  // only the first
   // Waits for the inode's unsaved writes, if it has any.
   void drain(Ino ino);
   std::vector<std::shared_ptr<OpenInode>> open_inodes();
@@ -121,7 +117,6 @@ class Handles {
   KernelFiles& kernel_files_;
   WriteBudget budget_;
   WriteSpool spool_;
-  UntoldLosses untold_losses_;
   std::mutex noting_, mutex_;
   uint64_t last_id_;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;

@@ -43,6 +43,7 @@ void KernelFile::note_pages_show(Version content, bool only_first) {
 
 // Each change raises the version by one, so a gap is somebody else's.
 void KernelFile::note_own_changes(size_t count, Version content) {
+  seen_pages.note_own_changes(count, content);
   const std::lock_guard lock(mutex_);
   if (paged_version_ == content - count) paged_version_ = content;
 }

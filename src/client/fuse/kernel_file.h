@@ -12,9 +12,9 @@
 #include "client/fuse/followers.h"
 #include "client/fuse/kernel_size.h"
 #include "client/fuse/lookers.h"
+#include "client/fuse/seen_pages.h"
 #include "client/fuse/size_floor.h"
 #include "client/fuse/stale_pages.h"
-#include "client/fuse/truncating_opens.h"
 
 namespace ahead::client::mount {
 
@@ -50,7 +50,7 @@ class KernelFile {
   PossibleSizes possible_sizes;
   SizeFloor size_floor;
   StalePages stale_pages;
-  TruncatingOpens truncating_opens;
+  SeenPages seen_pages;
   std::atomic<Version> mode_told_at = UINT64_MAX;  // an access version: see kernel_checks.h
   std::atomic<bool> awaits_name = false;  // O_TMPFILE has made it, and it has not been linked
 

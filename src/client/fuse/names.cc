@@ -214,6 +214,19 @@ Status save_before_naming(Request& request, Ino ino, bool replaces = false) {
   return untold_losses(request.mount).report(ino, replaces);
 }
 
+// During another thread's fsync or truncation, the kernel holds the file's lock and keeps its pages
+// back. Before Linux 6.16 nothing waits for those, so we wait for the lock and then look again.
+Status take_stores_below(Request& request, Ino file) {
+  AHEAD_TRY(take_stores(request, file));
+  // If the rename names that file, its own caller has the lock.
+  if (request.mount.first.sync_barriers.does_kernel_await_pages() ||
+      request.walk().has_reached(file))
+    return {};
+  // This fails only if the daemon cannot reach its own mount, which take_stores() judges.
+  std::ignore = request.mount.self_access.ask_between_writes(file);
+  return take_stores(request, file);
+}
+
 Status save_before_moving(Request& request, Ino folder, const char* name, bool replaces) {
   const CacheView cache = request.mount.share.cache();
   const std::optional<Ino> ino = cache.find_name(folder, name);
@@ -227,14 +240,16 @@ Status save_before_moving(Request& request, Ino folder, const char* name, bool r
   for (const auto& open : request.mount.handles.open_inodes()) {
     if (volume_of(open->ino()) != volume_of(folder)) continue;
     if (request.mount.handles.may_have_stores(open->ino()) && (!ino || open->may_be_within(*ino)))
-      AHEAD_TRY(take_stores(request, open->ino()));
+      AHEAD_TRY(take_stores_below(request, open->ino()));
     open->drain();
     Status saved = open->losses() == 0 ? Status() : report_own_loss(request, open->ino());
     if (saved) continue;
     const Result<Inode> moved = request.mount.share.name(folder, name);
     if (!moved || open->may_be_within(moved->ino)) return saved;
   }
-  return ino ? untold_losses(request.mount).report_below(request.mount.share, *ino) : Status();
+  return ino ? untold_losses(request.mount)
+                   .report_below(request.mount.share, *ino, !request.mount.host)
+             : Status();
 }
 
 Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const char* name) {

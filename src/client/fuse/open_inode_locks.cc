@@ -62,6 +62,9 @@ OpenInode::Announcement OpenInode::announce_release_if(
 Status OpenInode::lock(const LockTurn&, const Mutation& request, HandleId through,
                        const Guards& guards) {
   if (request.mode == F_UNLCK) return unlock(request);
+  // Of the ranges that are taken over from a job, these two are not the bounds, and never zero.
+  if (!request.has(Mutation::kFlock) && (request.offset != 0 || request.length != 0))
+    kernel->seen_pages.is_locked_in_part = true;
   drain();
   Result<Inode> inode = share_.inode(ino_);
   AHEAD_TRY(inode);

@@ -64,9 +64,7 @@ void drop_old_pages(MountState& mount, KernelFile& open, Version content);
 // be truncating the file.
 Status take_stores(Request& request, Ino file);
 
-inline UntoldLosses& untold_losses(MountState& mount) {
-  return mount.all_users().front()->handles.untold_losses();
-}
+inline UntoldLosses& untold_losses(MountState& mount) { return *mount.common->untold_losses; }
 
 // Returns the new inode.
 Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,

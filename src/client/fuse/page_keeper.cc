@@ -10,6 +10,7 @@
 
 #include "base/limits.h"
 #include "client/fuse/nodes.h"
+#include "client/fuse/request.h"
 #include "client/fuse/share.h"
 
 namespace ahead::client::mount {
@@ -52,6 +53,9 @@ PageKeeper::~PageKeeper() {
 std::shared_ptr<PageKeeper::Grip> PageKeeper::grip(Ino file) {
   const auto let_go = [this, file](Grip* ended) {
     self_access_.close_later(ended->descriptor);
+    // The stores that the kernel has as the daemon stops are lost.
+    if (ended->listed && !MountState::is_exported && !self_access_.has_ended())
+      untold_losses_.end_stores(file);
     delete ended;
     const std::lock_guard lock(mutex_);
     if (const auto kept = grips_.find(file); kept != grips_.end() && kept->second.expired())
@@ -78,6 +82,8 @@ void PageKeeper::keep_jobs_to_pages(Ino file) {
   if (!grip || grip->are_jobs_kept) return;
   const std::lock_guard lock(grip->listing);
   if (grip->listed) return;
+  // The kernel's NFS server reads pages, and maps none.
+  if (!MountState::is_exported) untold_losses_.begin_stores(file);
   grip->listed = client_.note_mapped_file(file, saver_of(file));
   // A job locks first and looks at the list afterwards, so at least one of us sees the other.
   while (advisory_locks_.is_held(AdvisoryLock::written, file) ||

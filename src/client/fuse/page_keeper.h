@@ -21,6 +21,7 @@
 #include "client/fuse/advisory_locks.h"
 #include "client/fuse/self_access.h"
 #include "client/fuse/sync_barriers.h"
+#include "client/fuse/untold_losses.h"
 
 namespace ahead::client::mount {
 
@@ -33,11 +34,12 @@ class PageKeeper {
   static constexpr int kOpenFlag = O_NONBLOCK;
 
   PageKeeper(Client& client, const AdvisoryLocks& advisory_locks, SelfAccess& self_access,
-             SyncBarriers& barriers)
+             SyncBarriers& barriers, UntoldLosses& untold_losses)
       : client_(client),
         advisory_locks_(advisory_locks),
         self_access_(self_access),
-        barriers_(barriers) {}
+        barriers_(barriers),
+        untold_losses_(untold_losses) {}
   ~PageKeeper();
 
   // For a later user of a shared host, before any other call. The first reads /dev/fuse for all.
@@ -80,6 +82,7 @@ class PageKeeper {
   const AdvisoryLocks& advisory_locks_;
   SelfAccess& self_access_;
   SyncBarriers& barriers_;
+  UntoldLosses& untold_losses_;
   PageKeeper* reader_ = this;
   std::mutex reading_;
   std::mutex mutex_;

@@ -60,7 +60,9 @@ struct MountState {
       : first(earlier ? *earlier : *this),
         share(client),
         advisory_locks(client.index_path()),
-        handles(share, kernel_files, handles_from) {}
+        handles(share, kernel_files, handles_from) {
+    client.heed_untold_losses(std::bind_front(&UntoldLosses::concerns, common->untold_losses));
+  }
 
   // This user, and on a shared host all the others, who have the same names in the kernel.
   std::vector<MountState*> all_users();
@@ -71,6 +73,7 @@ struct MountState {
     KernelFiles kernel_files;
     PendingSizes pending_sizes;
     Unlinks unlinks;
+    const std::shared_ptr<UntoldLosses> untold_losses = std::make_shared<UntoldLosses>();
   };
 
   MountState& first;
@@ -82,7 +85,8 @@ struct MountState {
   DentryTracker dentries{share, self_access};
   Walks walks{share, dentries, self_access};
   AdvisoryLocks advisory_locks;
-  PageKeeper page_keeper{share.client(), advisory_locks, self_access, sync_barriers};
+  PageKeeper page_keeper{share.client(), advisory_locks, self_access, sync_barriers,
+                         *common->untold_losses};
   Handles handles;
   Interrupts interrupts;
   NarrowNumbers narrow_numbers;

@@ -8,7 +8,7 @@
 //   since it asked. So none of these outlasts a later write or look-up.
 // - It takes that of a SETATTR whatever has happened, but under the lock that writes need. So that
 //   can outlast a later look-up, and no later write.
-// - It takes that of a CREATE, and the zero of O_TRUNC, whenever the opener wakes up.
+// - It takes that of a CREATE whenever the opener wakes up.
 #pragma once
 
 #include <sys/types.h>

@@ -116,8 +116,7 @@ std::optional<StalePages::Guard::Finding> StalePages::Guard::look_again(fuse_ses
 StalePages::Guard::Finding StalePages::Guard::compare(fuse_session* session, fuse_ino_t node,
                                                       const std::vector<ByteRange>& fills) {
   const uint64_t end = offset_ + bytes_.size();
-  Finding finding{.last_page_is_free = end % kPage == 0 && bytes_.size() >= kPage,
-                  .was_read = !fills.empty()};
+  Finding finding{.last_page_is_free = end % kPage == 0 && bytes_.size() >= kPage};
   for (uint64_t at = offset_; at < end;) {
     const std::optional<std::string> cached = cached_bytes(session, node, at, end - at);
     if (!cached) break;

@@ -59,7 +59,6 @@ class StalePages {
       bool last_page_is_free = false;
       bool doubts_earlier_page = false;  // one before the last may be stale
       bool is_unsure = false;            // one that was read is not shown
-      bool was_read = false;             // one of them, since the write before
     };
     // A READ that begins from now on has the write.
     void note_taken();

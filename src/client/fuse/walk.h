@@ -53,6 +53,8 @@ class Walk {
   // Whether the latest look-up found an empty folder that the call may remove, on the kernel's last
   // walk. It must then be given a stand-in to mark as dead: see guess_about_victim().
   bool met_last_victim() const { return met_last_victim_; }
+  // Whether a look-up of this call may have given the kernel this inode.
+  bool has_reached(Ino ino) const { return open_guesses_.has_reached(ino); }
   // Whether the latest look-up found this inode by its number.
   bool came_by_number(Ino ino) const { return by_number_ && found_.ino == ino; }
   // The latest look-up's name, if it found this inode.
