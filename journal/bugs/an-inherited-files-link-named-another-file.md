@@ -8,7 +8,7 @@ A file that was renamed and then linked could be given either name.
 
 **Cause.** The kernel has the inherited descriptor, and hears nothing of the job's renames. An earlier fix checked its path only after a restart.
 
-**Fix.** The kernel's path is always looked up in the job's own view. If it no longer leads to the file, the name is searched for as for a file that the job has opened (`runtime/vfs/inherited_names.cc`). That search takes any name only for a file that has one.
+**Fix.** The kernel's path is always looked up in the job's own view. If it no longer leads to the file, the name is searched for as for a file that the job has opened (`runtime/vfs/inherited_names.cc`). That search takes any name only if the file has no other in that folder.
 An opened link is read by its path.
 
 **Cost.** A look-up for each such `readlink`, and a listing after a rename. A file that has moved to another folder is given by its number.

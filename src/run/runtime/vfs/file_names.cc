@@ -42,7 +42,7 @@ class NameSearch {
     if ((result = try_new_names(file_.name.key)) != -ENOENT) return result;
     Inode now;
     AHEAD_PASS(read_and_guess(file_.ino, Aspect::attributes, now));
-    if (now.links == 1 && file_.name.links == 1) return try_listing(0);
+    if (now.links >= 1 && file_.name.links == 1) return try_listing(0);
     if (used.empty() || now.links >= file_.name.links) return -ENOENT;
     return append_name(used, path_) ?: path_.append(" (deleted)") ? 0 : -ENAMETOOLONG;
   }
@@ -62,17 +62,20 @@ class NameSearch {
     return found == file_.ino ? append_name(name, path_) : -ENOENT;
   }
 
-  // With no key, any name will do.
+  // With no key, any name will do if the file has no other in this folder.
   long try_listing(Key key) {
     if (!job().settings.user.may(R_OK, folder_)) return -ENOENT;
     std::span<const FolderEntry> entries;
     AHEAD_PASS(list_folder(file_.folder, true, entries));
+    std::string_view found;
     for (const FolderEntry& entry : entries) {
       const std::string_view name = entry.listed->name();
-      if (entry.listed->ino == file_.ino && (!key || key_of(file_.ino, name) == key))
-        return append_name(name, path_);
+      if (entry.listed->ino != file_.ino || (key && key_of(file_.ino, name) != key)) continue;
+      if (!found.empty()) return -ENOENT;
+      found = name;
+      if (key) break;
     }
-    return -ENOENT;
+    return found.empty() ? -ENOENT : append_name(found, path_);
   }
 
   long try_new_names(Key former) {

@@ -1,0 +1,57 @@
+"""What /proc/self/fd calls a file of the share after the job has changed its names."""
+import pytest
+from harness import BIN, PYTHON, local
+
+CHANGES = {
+    "nothing": ":",
+    "renamed": "mv dir/input dir/done",
+    "renamed and replaced": "mv dir/input dir/done; echo next >dir/input",
+    "removed": "rm dir/input",
+    "removed and replaced": "rm dir/input; echo next >dir/input"}
+MOVES = {
+    "to another folder": "mv dir/input done; echo next >dir/input",
+    "with its folder": "mv dir old; mkdir dir; echo next >dir/input",
+    "and linked": "mv dir/input dir/b; ln dir/b dir/a; ln dir/b dir/c; echo next >dir/input"}
+LINKS = {"own": "readlink /proc/self/fd/0",
+         "parent's": "readlink /proc/$$/fd/0 </dev/null",
+         "opened": f"""{PYTHON} -c 'import os; print(os.readlink("", dir_fd=os.open("/dev/fd/0", os.O_PATH | os.O_NOFOLLOW)))'"""}
+FILL = "rm -rf dir old done; mkdir dir; echo first >dir/input"
+
+
+def job_with_input(lab, client, script, opener="inherited"):
+    (lab.scratch / "script").write_text(script if opener == "inherited" else f"exec <dir/input; {script}")
+    return client.plain(f"{BIN}/ahead run -- bash -e {lab.scratch}/script <dir/input").output
+
+
+@pytest.mark.parametrize("link", LINKS)
+def test_an_inherited_files_link_follows_the_jobs_changes(lab, link):
+    """P1, P139. `rm "$(realpath /dev/stdin)"` would remove another file."""
+    client = lab.client("client", "10ms")
+    for change in CHANGES.values():
+        script = f"{change}; {LINKS[link]}; :"
+        client.plain(FILL), local(FILL, lab.scratch)
+        expected = local(f"exec <dir/input; {script}", lab.scratch).output.replace(str(lab.scratch), str(client.mount))
+        assert job_with_input(lab, client, script) == expected, change
+
+
+@pytest.mark.parametrize("opener", ["inherited", "opened"])
+def test_a_link_never_gives_another_name_than_the_one_that_the_file_was_moved_to(lab, opener):
+    """P1, P139. Where the job has lost track of the name, the link gives the file by its number."""
+    client = lab.client("client", "10ms")
+    for move in MOVES.values():
+        client.plain(FILL)
+        path, text = job_with_input(lab, client, f'{move}; path=$(readlink /dev/fd/0); echo $path; cat $path', opener).split()
+        assert text == "first" and (path.endswith(("/done", "/old/input", "/dir/b")) or "/.ahead-inodes/" in path), move
+
+
+def test_removing_one_of_an_inherited_files_names_does_not_give_the_other(lab):
+    client = lab.client("client", "10ms")
+    client.plain(f"{FILL}; ln dir/input dir/other")
+    assert job_with_input(lab, client, "rm dir/input; readlink /dev/fd/0") == f"{client.mount}/dir/input (deleted)\n"
+
+
+def test_an_inherited_folders_link_follows_its_rename(lab):
+    client = lab.client("client", "10ms")
+    client.plain(FILL)
+    output = client.plain(f"{BIN}/ahead run -- sh -c 'mv dir old; mkdir dir; readlink /proc/self/fd/3' 3<dir").output
+    assert output == f"{client.mount}/old\n"
