@@ -23,6 +23,9 @@ Nothing tells a process that these have changed. So the supervisor compares each
 It also gives the relays the process's own, or `prlimit --nofile=500:` would read a stale hard limit, and setting a relay's present value would go unnoticed. It does so only while the process has no open guess,
 since nobody could raise a priority that a wrong guess had lowered. It never gives them a limit on processor time, which the kernel would hold against the wrong guess's seconds.
 
+Priority and processors belong to threads. A rollback used to give the first thread's to the clone, and so to whichever thread had taken the checkpoint, while the others got their old ones back.
+Now it reads each stopped thread's, and each new thread takes its own. The relay of a plain program is one of these records too, so `renice` reaches that program.
+
 The limits on files and cores had been left out, since the runtime sets both. The runtime now says when it has raised the first for a moment. For the second, any soft limit other than its own one byte is an outsider's.
 
 ## A process that is stuck in a call

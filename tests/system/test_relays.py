@@ -91,6 +91,36 @@ sys.stdin.read()
     assert job.output == AS_SET
 
 
+@pytest.mark.parametrize("guesser", [0, 1], ids=["first guesses", "second guesses"])
+@pytest.mark.parametrize("reniced", [0, 1, 2], ids=["first", "second", "third"])
+def test_what_an_outsider_has_set_for_one_thread_stays_that_threads(lab, guesser, reniced):
+    def change(_):
+        tid = (lab.scratch / "tids").read_text().split()[reniced]
+        local(f"renice -n 19 -p {tid} && taskset -pc {min(os.sched_getaffinity(0))} {tid}")
+
+    job = after_a_guess(lab, guessing_python(lab, f"""all_there, seen = threading.Barrier(3), {{}}
+def work(number):
+    all_there.wait()
+    if number == {guesser}:
+        open("{lab.scratch}/tids", "w").write(" ".join(str(one.native_id) for one in threading.enumerate()))
+        pause(), is_fresh(), sys.stdin.read()
+    all_there.wait()
+    seen[number] = os.nice(0), len(os.sched_getaffinity(0))
+    all_there.wait()
+for number in 1, 2: threading.Thread(target=work, args=[number]).start()
+work(0), print([seen[number] for number in range(3)])"""), "wrong", meanwhile=change)
+    before = os.nice(0), len(os.sched_getaffinity(0))
+    assert job.output == f"{[(19, 1) if number == reniced else before for number in range(3)]}\n"
+
+
+def test_what_an_outsider_sets_by_the_pid_that_the_job_knows_reaches_a_plain_program(lab):
+    job = lab.client("client").start("setpriv sh -c 'echo $$; sleep 999' & echo $!; wait")
+    pids = int(job.read_line()), int(job.read_line())
+    known = next(pid for pid in pids if proc_file(pid, "comm") != "sh\n")
+    change_settings(known)
+    eventually(lambda: all(os.getpriority(os.PRIO_PROCESS, pid) == 19 for pid in pids))
+
+
 @GUESSES
 def test_the_limits_on_files_and_cores_that_a_wrong_guess_has_set_are_taken_back(lab, guess):
     job = after_a_guess(lab, guessing_python(lab, """both = resource.RLIMIT_NOFILE, resource.RLIMIT_CORE

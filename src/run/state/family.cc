@@ -224,18 +224,11 @@ void Processes::leave_job(Process& process, pid_t launcher) {
   AHEAD_CHECK(!process.is_outside && !process.speculative());
   process.is_outside = true;
   have_left = true;
-  process.relay_pid = process.real_pid;
+  LastSettings settings;
+  settings.read_from(process.real_pid);
+  relays.add(process, process.real_pid, settings).is_of_plain_program = true;
   set_real_pid(process, launcher);
   outside++;
-}
-
-Process* Processes::find_relayed(pid_t relay_pid) const {
-  Process* found = nullptr;
-  if (outside == 0) return found;
-  for_each([&](Process& process) {
-    if (process.relay_pid == relay_pid) found = &process;
-  });
-  return found;
 }
 
 void Processes::enter_state(Process& process, State state) {
@@ -361,6 +354,7 @@ bool Processes::try_to_forget(Process& process) {
 
   for (QueuedSignal& queued : process.queued) job().heap.destroy(queued);
   for (SentSignal& sent : process.sent_signals) sent.destroy();
+  for (SettingsOfThread& one : process.last_settings_of_threads) job().heap.destroy(one);
   discard(process.handoff);
   job().heap.destroy(process);
   count_--;

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "run/state/containers.h"
 #include "run/state/sys.h"
 
 namespace ahead::run {
@@ -34,9 +35,32 @@ struct LastSettings {
     sys(SYS_sched_getattr, real_pid, &scheduling, sizeof scheduling, 0);
   }
 
+  // False if the kernel refuses, as it does a higher priority or hard limit without privilege.
+  bool give(int setting, pid_t real_pid) const {
+    if (setting < RLIM_NLIMITS)
+      return sys(SYS_prlimit64, real_pid, setting, &limits[setting], 0) == 0;
+    if (setting == kProcessors)
+      return sys(SYS_sched_setaffinity, real_pid, sizeof processors, &processors) == 0;
+    const uint32_t policy = scheduling.policy | (scheduling.flags & 1 ? SCHED_RESET_ON_FORK : 0);
+    const bool has_policy =
+        sys(SYS_sched_setscheduler, real_pid, policy, &scheduling.priority) == 0;
+    return (scheduling.priority > 0 ||
+            sys(SYS_setpriority, PRIO_PROCESS, real_pid, scheduling.nice) == 0) &&
+           has_policy;
+  }
+
   rlimit limits[RLIM_NLIMITS] = {};
   cpu_set_t processors{};
   Scheduling scheduling{};
+};
+
+// Processors and priority are each thread's own. A rollback leaves them here, and the threads of
+// the resumed clone take them as they are made anew.
+struct SettingsOfThread {
+  Link<SettingsOfThread> link;
+  pid_t tid = 0;  // as the job knows it
+  LastSettings settings;
+  bool keeps_processors = false, keeps_scheduling = false;
 };
 
 // When a process has itself last set each. A rollback takes those back, and keeps the others.

@@ -208,7 +208,6 @@ struct Process {
   bool has_session_keeper = false;
   List<Relay> relays;  // at every pid that it has had, the oldest first
   uint32_t relay_count = 0;
-  pid_t relay_pid = 0;  // the real process that it had when it left the job
   // The last that it has taken, and the ticket of its first real process, which may be its relay by
   // now: see runtime/kernel/exit_hold.h.
   struct {
@@ -257,6 +256,7 @@ struct Process {
   pid_t forked_by = 0;              // the thread of its parent, while that lives
   bool adopts_orphans = false;
   LastSettings last_settings;
+  List<SettingsOfThread> last_settings_of_threads;
   OwnSettings own_settings;
   bool is_forked = false;  // and not spawned in its parent's memory
   // The kernel has given a forked child a pid that the job still uses. It never runs the program.

@@ -33,6 +33,7 @@ struct Relay {
   uint64_t owed_marker = 0;  // the last that it was sent, until that has come through
   // It is still in a system call that only SIGKILL would end, as on a mount that does not answer.
   bool is_stuck = false;
+  bool is_of_plain_program = false;  // it sends signals straight on: see relay_signals()
 };
 
 class Relays {

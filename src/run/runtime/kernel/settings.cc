@@ -20,14 +20,15 @@ void ThreadSettings::save() {
   sys(SYS_sched_getaffinity, 0, sizeof processors_, &processors_);
 }
 
-void ThreadSettings::restore() const {
-  if (!saved_) return;
+bool ThreadSettings::restore() const {
+  if (!saved_) return false;
   sys(SYS_prctl, PR_SET_NAME, name_);
   sys(SYS_personality, personality_);
   sys(SYS_sched_setscheduler, 0, policy_, &priority_);
   sys(SYS_setpriority, PRIO_PROCESS, 0, nice_);
   sys(SYS_prctl, PR_SET_TIMERSLACK, timer_slack_);
   sys(SYS_sched_setaffinity, 0, sizeof processors_, &processors_);
+  return true;
 }
 
 bool ThreadSettings::are_within_reach_of(const ThreadSettings& maker) const {

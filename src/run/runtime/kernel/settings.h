@@ -7,9 +7,9 @@ namespace ahead::run {
 
 class ThreadSettings {
  public:
-  // Both are for the calling thread. Without save(), restore() does nothing.
+  // Both are for the calling thread. Without save(), restore() does nothing and is false.
   void save();
-  void restore() const;
+  bool restore() const;
   // Whether a thread that starts with `maker`'s can get these back without privilege.
   bool are_within_reach_of(const ThreadSettings& maker) const;
 

@@ -164,6 +164,15 @@ extern "C" [[gnu::used]] void on_freeze(int, siginfo_t*, Frame* frame) {
   me.frozen.signals.forget();
 }
 
+// What `renice` or `taskset` had set for the thread that this one replaces.
+void take_outsiders_settings(const Thread& me) {
+  for (const SettingsOfThread& one : me.program->process->last_settings_of_threads) {
+    if (one.tid != me.tid) continue;
+    if (one.keeps_processors) one.settings.give(LastSettings::kProcessors, 0);
+    if (one.keeps_scheduling) one.settings.give(LastSettings::kScheduling, 0);
+  }
+}
+
 void revive(decltype(clone_thread) start, Thread& other, Thread& on_new_thread) {
   constexpr long kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
                           CLONE_SYSVSEM | CLONE_SETTLS | CLONE_PARENT_SETTID;
@@ -192,7 +201,7 @@ extern "C" [[gnu::used, noreturn]] void begin_thread(Thread* me) {
   sys(SYS_arch_prctl, ARCH_SET_GS, me);
   use_own_stack_for_signals(*me);
   restore_kernel_state(*me);
-  me->frozen.settings.restore();
+  if (me->frozen.settings.restore()) take_outsiders_settings(*me);
   if (me->frozen.round) await_thaw(*me, *me->frozen.round);
   if (me->program->borrows_memory) {
     me->masked = true;
@@ -372,6 +381,7 @@ void revive_threads() {
   for (Thread& other : program().threads) {
     if (&other != &thread() && &other != main) revive(clone_thread, other, other);
   }
+  take_outsiders_settings(thread());  // last, since the others have inherited ours
 }
 
 }  // namespace ahead::run

@@ -91,7 +91,8 @@ struct Thread {
   enum class Summons : uint16_t { none, before_call, in_call } summons;  // see end_sleep()
   Program* program;
   void (*fast_entry)();
-  bool masked;   // the fast path blocks signals only if it comes to need that
+  bool masked;  // the fast path blocks signals only if it comes to need that
+  pid_t tid;
   Frame* frame;  // the program's; on the fast path, `fast_frame`, which has only a mask and %rsp
   // Where a rollback finds a signal that has been handed over and not logged yet: to the handler,
   // and to sigtimedwait.
@@ -101,7 +102,6 @@ struct Thread {
   Frame fast_frame;
 
   Link<Thread> link;
-  pid_t tid;
   pid_t real_tid;
   int* clear_tid;
   char* scratch;
@@ -207,7 +207,7 @@ static_assert(offsetof(Thread, interrupted) == THREAD_INTERRUPTED);
 static_assert(offsetof(Thread, fast_entry) == THREAD_FAST_ENTRY);
 static_assert(offsetof(Thread, masked) == THREAD_MASKED && offsetof(Thread, frame) == THREAD_FRAME);
 static_assert(offsetof(Thread, fast_frame.machine.gregs[REG_RSP]) == THREAD_FAST_STACK_POINTER);
-static_assert(offsetof(Thread, in_hand) == THREAD_IN_HAND);
+static_assert(offsetof(Thread, in_hand) == THREAD_IN_HAND && offsetof(Thread, tid) == THREAD_TID);
 static_assert(offsetof(Thread, awaited) == THREAD_AWAITED);
 static_assert(offsetof(Thread, put_off) == THREAD_PUT_OFF);
 static_assert(offsetof(siginfo_t, si_code) == SIGNAL_CODE && SI_TKILL == FROM_THREAD);

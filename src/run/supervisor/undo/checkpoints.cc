@@ -126,6 +126,7 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   process.awaiting_redelivery = 0;
   job().processes.note_group(process);
   publish_command();
+  if (process.is_stopped) publish_stop_of(process);  // the reaper hears nothing of the clone's stop
 
   if (signals & bit_of(SIGSTOP)) drop_queued_stops(process);
   process.stops_again = process.is_stopped && signals & bit_of(SIGSTOP);

@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "run/state/job.h"
+
 namespace ahead::run {
 namespace {
 
@@ -25,19 +27,6 @@ void copy(int setting, const LastSettings& from, LastSettings& to) {
   }
 }
 
-// False if the kernel refuses, as it does a higher priority or hard limit without privilege.
-bool set(int setting, const LastSettings& from, pid_t pid) {
-  if (setting < RLIM_NLIMITS)
-    return sys(SYS_prlimit64, pid, setting, &from.limits[setting], 0) == 0;
-  if (setting == LastSettings::kProcessors)
-    return sys(SYS_sched_setaffinity, pid, sizeof from.processors, &from.processors) == 0;
-  const LastSettings::Scheduling& wanted = from.scheduling;
-  const uint32_t policy = wanted.policy | (wanted.flags & 1 ? SCHED_RESET_ON_FORK : 0);
-  const bool has_policy = sys(SYS_sched_setscheduler, pid, policy, &wanted.priority) == 0;
-  return (wanted.priority > 0 || sys(SYS_setpriority, PRIO_PROCESS, pid, wanted.nice) == 0) &&
-         has_policy;
-}
-
 void take_changes_from_relays(Process& process, pid_t real_pid) REQUIRES_JOB_LOCK {
   for (Relay& relay : process.relays) {
     LastSettings now = relay.settings;
@@ -47,7 +36,7 @@ void take_changes_from_relays(Process& process, pid_t real_pid) REQUIRES_JOB_LOC
       copy(setting, now, relay.settings);
       copy(setting, now, process.last_settings);
       process.own_settings.set_at[setting] = 0;
-      if (real_pid) set(setting, now, real_pid);
+      if (real_pid) now.give(setting, real_pid);
     }
   }
 }
@@ -66,29 +55,55 @@ LastSettings note_last_settings(Process& process) {
 void share_settings_with_relays(Process& process) {
   if (process.relays.empty() || !process.real_pid) return;
   take_changes_from_relays(process, process.real_pid);
-  // What a wrong guess had lowered for a relay, nobody could raise again.
-  if (process.speculative()) return;
+  // What a wrong guess had lowered for a relay, nobody could raise again. A plain program may be
+  // another user's, whose limits we cannot read.
+  if (process.speculative() || process.is_outside) return;
   note_last_settings(process);
   for (Relay& relay : process.relays) {
     for (int setting = 0; setting < LastSettings::kCount; setting++) {
       // The kernel would count the time that the relay has spent on its wrong guess, and kill it.
       if (setting == RLIMIT_CPU || is_same(setting, process.last_settings, relay.settings))
         continue;
-      if (set(setting, process.last_settings, relay.pid))
+      if (process.last_settings.give(setting, relay.pid))
         copy(setting, process.last_settings, relay.settings);
     }
   }
 }
 
-void keep_outsiders_settings(const Checkpoint& checkpoint) {
+void forget_settings_of_threads(Process& process) {
+  for (SettingsOfThread& one : process.last_settings_of_threads) {
+    process.last_settings_of_threads.remove(one);
+    job().heap.destroy(one);
+  }
+}
+
+void note_settings_of_thread(Process& process, pid_t tid, const LastSettings& settings) {
+  SettingsOfThread& one = job().heap.make<SettingsOfThread>();
+  one.tid = tid;
+  one.settings = settings;
+  process.last_settings_of_threads.push(one);
+}
+
+void keep_outsiders_settings(const Checkpoint& checkpoint, bool has_ended) {
   Process& process = *checkpoint.process;
   OwnSettings& own = process.own_settings;
   own.lower_file_limit.reset();
   if (checkpoint.pid <= 0 || process.last_settings.scheduling.size == 0) return;
-  take_changes_from_relays(process, checkpoint.pid);
-  const int count = own.differ_by_thread ? int{RLIM_NLIMITS} : LastSettings::kCount;
-  for (int setting = 0; setting < count; setting++) {
-    if (own.set_at[setting] < checkpoint.at) set(setting, process.last_settings, checkpoint.pid);
+  take_changes_from_relays(process, 0);
+  // The last settings of one that has ended are those of whichever thread called exit.
+  const bool knows_first_thread = !has_ended || !own.differ_by_thread;
+  const auto is_kept = [&](int setting) { return own.set_at[setting] < checkpoint.at; };
+  // The clone's other threads would inherit the first's lower priority, and could not raise it.
+  const bool gives_all = knows_first_thread && !checkpoint.of_threads;
+  for (int setting = 0; setting < (gives_all ? LastSettings::kCount : int{RLIM_NLIMITS});
+       setting++) {
+    if (is_kept(setting)) process.last_settings.give(setting, checkpoint.pid);
+  }
+  if (knows_first_thread && checkpoint.of_threads)
+    note_settings_of_thread(process, process.pid, process.last_settings);
+  for (SettingsOfThread& one : process.last_settings_of_threads) {
+    one.keeps_processors = is_kept(LastSettings::kProcessors);
+    one.keeps_scheduling = is_kept(LastSettings::kScheduling);
   }
 }
 

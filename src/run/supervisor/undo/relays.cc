@@ -113,19 +113,15 @@ void pass_on_relayed(pid_t pid, siginfo_t info) {
 // A relay passes on every other signal itself. It exits only after the process that it stands for.
 void pass_on_from_relay(pid_t pid, int signal, bool has_ended) {
   Relay* const relay = job().processes.relays.find(pid);
-  Process* const relayed = relay ? relay->process : job().processes.find_relayed(pid);
-  if (!relayed) return;
-  if (!relay) {
-    if (has_ended) relayed->relay_pid = 0;
-  } else if (has_ended) {
+  if (!relay || (relay->is_stuck && !has_ended)) return;  // that one stops only for us, its tracer
+  Process& process = *relay->process;
+  if (has_ended) {
     job().processes.relays.remove(*relay);
-  } else if (relay->is_stuck) {
-    return;  // it has stopped for us, its tracer
-  } else {
+  } else if (!relay->is_of_plain_program) {
     // The process may be continued from inside the job, and the relay must work then too.
     continue_quietly(pid, pid);
   }
-  if (signal == SIGKILL || signal == SIGSTOP) relayed->send(signal);
+  if (signal == SIGKILL || signal == SIGSTOP) process.send(signal);
 }
 
 void keep_stuck_relay(SignalHarvest harvest) {

@@ -165,12 +165,13 @@ class Rollback {
         process->asleep = process->reminded = process->call_failed = false;
         process->waiting_for = nullptr;
         process->is_bound_to_heed = false;
-        keep_outsiders_settings(*rewind.checkpoint);
         if (!rewind.killed) {  // it has ended on the guess
           note_signals_in(rewind.checkpoint->pid, *process);
+          forget_settings_of_threads(*process);
           const Relay* const last = process->relays.last();
           if (last && last->pid == process->ending_pid) keep_usage_of(last->pid, *process);
         }
+        keep_outsiders_settings(*rewind.checkpoint, !rewind.killed);
         checkpoints_.resume(*rewind.checkpoint,
                             rewind.signals | std::exchange(rewind.checkpoint->signals_due, 0));
       } else {
@@ -218,6 +219,7 @@ class Rollback {
       alive.push_back(process);
       if (rewind.checkpoint) {
         rewind.settings = note_last_settings(*process);
+        forget_settings_of_threads(*process);
         keep_usage_of(process->real_pid, *process);
         take_stops_from(rewind.checkpoint->pid, *process);
         harvests.try_emplace(process, *process, rewind.checkpoint->pid);

@@ -14,6 +14,7 @@
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/stops.h"
 #include "run/supervisor/threads.h"
+#include "run/supervisor/undo/outsiders_settings.h"
 
 namespace ahead::run {
 namespace {
@@ -63,6 +64,20 @@ void send_to_relay_entry(pid_t tid, RelayStart how) {
   registers.orig_rax = all;
   sys(SYS_ptrace, PTRACE_SETREGS, tid, 0, &registers);
   sys(SYS_ptrace, PTRACE_SETSIGMASK, tid, sizeof all, &all);
+}
+
+// It must be stopped.
+void note_settings_of_later_thread(pid_t real_tid, Process& process) REQUIRES_JOB_LOCK {
+  user_regs_struct registers;
+  struct {
+    pid_t tid, rest_of_word;
+  } known;
+  if (sys(SYS_ptrace, PTRACE_GETREGS, real_tid, 0, &registers) < 0 ||
+      !peek(real_tid, registers.gs_base + THREAD_TID, known))
+    return;
+  LastSettings settings;
+  settings.read_from(real_tid);
+  note_settings_of_thread(process, known.tid, settings);
 }
 
 // A fork ends soon, and the kernel then writes the child's pid into the job's memory.
@@ -142,6 +157,9 @@ void SignalHarvest::start_relay() {
     const Halt halt = await_stop(tid, start);
     if (halt == Halt::stuck) outcome_ = Outcome::stuck;
     if (halt == Halt::stopped) stopped.push_back(tid);
+  }
+  for (const pid_t tid : stopped) {
+    if (tid != pid_) note_settings_of_later_thread(tid, *process_);
   }
   const bool is_stuck = outcome_ == Outcome::stuck;
   if ((is_stuck ? may_store_to_region(*process_) : stopped.empty()) ||
