@@ -1,5 +1,7 @@
 # A shared host keeps its one mount
 
+Its nodes and pages for each user have since given way to [one inode for all](one-inode-for-all.md).
+
 Closes host2. host1 and host5 stayed open, and their cures were [built later](what-one-inode-forces.md), which closed host5 as I.
 
 **The problem.** Users of a shared host share the kernel's inodes. Whoever may search a folder can watch it (host1), whoever has a FIFO can open either end through `/proc/self/fd` (host2), and

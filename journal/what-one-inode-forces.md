@@ -1,5 +1,7 @@
 # What the kernel's inodes force on a shared host
 
+The promises were later narrowed, and [both cures were built](one-inode-for-all.md).
+
 Closes host5 as I. host1 [stays open](#a-second-reading). Each cure that [the last look](one-mount-for-all.md) had only reasoned about was built, committed and taken out again. Neither was timed.
 
 ## host1: watching a folder of mode 0711 from inside

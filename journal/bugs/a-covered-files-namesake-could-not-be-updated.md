@@ -8,6 +8,8 @@ Found by: a tester of the fixes to the mount
 
 **Cause.** By the code: `is_mount_target` and `anybody_has_mount_point_called`, as `covered_files.cc` uses them, compare last names only.
 
-**Fix.** None yet. Compare the mount point's whole path within the share with the file's.
+**At first.** None yet. Compare the mount point's whole path within the share with the file's.
 
-**Test.** `test_a_file_with_nothing_mounted_on_it_can_be_updated`, an expected failure.
+**Fix.** [One inode for all users](../one-inode-for-all.md), so nothing needs to know what is covered.
+
+**Test.** `test_a_file_with_nothing_mounted_on_it_can_be_updated`.

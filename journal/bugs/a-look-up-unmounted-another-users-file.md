@@ -1,4 +1,4 @@
-# On a shared host, a look-up unmounted what another user had on a file (partly open)
+# On a shared host, a look-up unmounted what another user had on a file
 
 Bug: known16
 Found by: the review that listed the bugs
@@ -8,7 +8,7 @@ Found by: the review that listed the bugs
 **Cause.** Each user has a node of their own for a file, and the kernel has one entry for its name. When a look-up gives another node, `d_invalidate`
 detaches the mounts on that entry.
 
-**Fix.** The target of `mount` or `move_mount` gets one node for all users (`client/fuse/covered_files.h`). At first that was a program's node, which serves one
+**At first.** The target of `mount` or `move_mount` gets one node for all users (`client/fuse/covered_files.h`). At first that was a program's node, which serves one
 version and no writer, so any write, and any read after one, still ended the mount. The name now keeps its node for as long as some mount table shows a mount on
 it, or the call that makes one is under way. Writes pass by that node's pages, as they do through another user's descriptor.
 
@@ -25,6 +25,6 @@ could as well be for a bind mount's source, and that must be writable. The node 
 that drop a name when it is refused to one user also unmount what is below it; Linux 7.3 did not, in a trial of six kinds of refusal. A mount of the share for each user
 would end all of these, but [needs a namespace for each login](../one-mount-for-all.md).
 
-**Cost.** None for other files. An open of a covered file from outside the sandbox searches `/proc`, and keeps none of its cached pages.
+**Fix.** [One inode for all users](../one-inode-for-all.md), so no look-up gives another. The kernel also refuses a stranger before it looks a name up.
 
-**Test.** `tests/system/test_shared_host_neighbours.py`. The last two are expected failures.
+**Test.** `tests/system/test_shared_host_neighbours.py`.

@@ -1,4 +1,4 @@
-# On a shared host, a folder of mode 0711 can be watched from inside (open)
+# On a shared host, a folder of mode 0711 can be watched from inside
 
 Bug: host1
 Found by: the author of the fix for s12
@@ -9,7 +9,7 @@ in it. It was found while fixing s12.
 **Cause.** A watch on `.`, on `..` or through `/proc/self/fd` sends the daemon no request at all, and whoever may search a
 folder must be given its node.
 
-**Fix.** None was found. A node for each user makes `getcwd` fail for all but the last user to pass, and unmounts whatever is
+**At first.** None was found. A node for each user makes `getcwd` fail for all but the last user to pass, and unmounts whatever is
 mounted below. `default_permissions` closes the hole, but judges every call by the groups of the login rather than the
 directory's. Access lists that the daemon makes up, with an entry for each user of the host, would mend that for opens only. We have
 not built it, since the kernel would still refuse `chgrp` to a group joined since the login, give an owner's rights by the local uid, and ask for the attributes
@@ -22,6 +22,6 @@ every home folder of mode 0711. What would work is a mount for each user.
 **Removing the watch.** The daemon is root, and could find such a watch in `/proc` and remove it through `pidfd_getfd`. That is no guard: Eve can set it again at once,
 or keep its descriptor in a socket, where `/proc` does not show it. It was not built.
 
-**Cost.** None.
+**Fix.** [The kernel checks modes too](../one-inode-for-all.md), for which P89 and P91 were narrowed.
 
-**Test.** `test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside`, an expected failure.
+**Test.** `test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside`.

@@ -1,4 +1,4 @@
-# Two users' mappings of one file are not the same memory (open)
+# Two users' mappings of one file are not the same memory
 
 Bug: host5
 Found by: the author of the fix for hostb4
@@ -9,7 +9,7 @@ lock on the mount or she calls `msync`, he works from that, and a store of that 
 
 **Cause.** Since s16 each user has pages of their own.
 
-**Fix.** None. Common pages are s16 itself, since the kernel cannot take a mapping away from a user who is shut out. Untried: letting only one
+**At first.** None. Common pages are s16 itself, since the kernel cannot take a mapping away from a user who is shut out. Untried: letting only one
 user's inode have a page at a time, by dropping it from the others at each fault. Each would take a round trip, two faults at once would wait
 for each other's page locks, and a futex in the page would still wake nobody of the other user's.
 
@@ -20,6 +20,6 @@ until the page is written back. It would therefore have to take a page from ever
 second user's mapping would be clean, and cannot be done: `mmap` sends the daemon no request. It could refuse only every open for reading and writing, or a fault, which gives `SIGBUS`. Either would break
 P357, by which two users store to one file under a lock.
 
-**Cost.** None.
+**Fix.** [One inode for all users](../one-inode-for-all.md), for which P90 was narrowed.
 
-**Test.** `test_a_store_shows_in_another_users_mapping_at_once`, an expected failure.
+**Test.** `test_a_store_shows_in_another_users_mapping_at_once`, and `test_shared_host_races.py`.

@@ -1,8 +1,11 @@
 """P92 on a shared host, whose users have a file's pages in common."""
+import select
 import signal
+from pathlib import Path
 
 import pytest
 from harness import ahead, eventually
+from harness.lab import KERNEL
 from host_rig import ALICE, BOB, EVE, Login, session
 from own_disks import needs_root
 
@@ -71,14 +74,21 @@ def test_a_store_from_before_the_host_has_heard_is_not_saved_in_another_users_na
     assert alice("view[:]") == "b'public'"
 
 
-def test_bytes_from_after_the_revocation_never_reach_the_old_mapping(lab, centre, host):
-    host.link("--rtt=200ms")  # so the host hears of it only after two more round trips
+@pytest.mark.skipif(KERNEL < (6, 6), reason="a write goes through the cached page there")
+def test_a_write_from_before_the_host_has_heard_never_reaches_the_old_mapping(lab, centre, host):
     alice, eve = session(host, ALICE), session(host, EVE)
-    alice("(file := os.open('notes', 0)), (writer := os.open('notes', os.O_WRONLY))"), eve(MAP)
-    eve.program.tell("next(seen for seen in iter(lambda: view[:], None) if seen == b'secret')\n")
+    alice("(reader := os.open('notes', 0)), (writer := os.open('notes', os.O_RDWR)), os.pread(reader, 6, 0)"), eve(MAP)
+    host.link("--cut")
     revoke_eve(lab)
-    assert alice("os.write(writer, b'secret'), os.read(file, 6)") == "(6, b'secret')"
-    assert "secret" not in eve.program.finish(None).output
+    assert alice("os.write(writer, b'secret')") == "6"
+    process = alice.program.process
+    alice.program.tell("os.read(reader, 6)\n")
+    # She has read it, or waits for its page.
+    eventually(lambda: select.select([process.stdout], [], [], 0)[0] or ") D " in Path(f"/proc/{process.pid}/stat").read_text())
+    eve.program.tell("view[:]\n")
+    host.link("--heal")
+    assert alice.program.read_line() == "b'secret'\n"
+    assert "secret" not in eve.program.finish(-signal.SIGKILL).output
 
 
 def test_a_descriptor_that_outlives_her_processes_keeps_the_file_from_being_saved_or_read_anew(lab, centre, host):
