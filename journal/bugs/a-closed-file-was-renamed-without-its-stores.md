@@ -17,6 +17,8 @@ Sending all of a job's renames of folders there, as for an open file's loss, wou
 A test of that found a third way. Stores that are still in the kernel's pages go with the daemon, and the linker's `rename` on the new mount succeeded. So a file gets a note at the first page that could be stored to, until its last writer has gone.
 The next daemon of the same boot fails one `rename` by which such a file would replace another, even if nothing had been stored. It does not fail an `fsync`, since before Linux 6.6 every database that is read has such a note.
 
+A job ends if a change through the mount gives `EIO`, since the servers may have saved it. That took in these refusals, though nothing had been sent. So the runtime [asks the mount](../../src/wire/protocol/refused_naming.h) which it was.
+
 **Other ways.** Keeping the `OpenInode` would keep its count of losses, and fail every later `fsync` of a job's.
 
 **Test.** `test_a_closed_file_whose_stores_were_refused_is_not_given_a_name_unawares`.

@@ -95,8 +95,8 @@ for call in lambda: (pages.write(b"x"), pages.flush()), lambda: pages[-1], lambd
     assert program.finish().output.splitlines() == ["Disk quota exceeded", "0", "Input/output error"]
 
 
-@pytest.mark.parametrize("ending", ["kill", "stop"])
-def test_a_file_whose_stores_were_lost_with_the_daemon_replaces_no_other_unawares(lab, ending):
+@pytest.mark.parametrize("ending, how", [("kill", "plain"), ("stop", "plain"), ("kill", "run")])
+def test_a_file_whose_stores_were_lost_with_the_daemon_replaces_no_other_unawares(lab, ending, how):
     """P2. A linker maps its output, closes it, and renames it over the good version. The link is cut, so nothing is saved."""
     office = lab.client("office")
     office.plain("echo good >saved; truncate -s 4096 finished draft")
@@ -107,7 +107,7 @@ def test_a_file_whose_stores_were_lost_with_the_daemon_replaces_no_other_unaware
     eventually(lambda: len(list(office.folder.glob("state/lost/*"))) <= 1)
     office.link("--cut"), linker.tell(), linker.read_line()
     office.daemon(ending), linker.kill(), linker.finish(None), office.link("--heal"), office.daemon("start")
-    assert "Input/output error" in office.plain("mv draft saved", status=1).errors
+    assert "Input/output error" in getattr(office, how)("mv draft saved", status=1).errors
     assert office.plain("cat saved; mv finished saved; head -c 3 saved").output == "good\nnew"
 
 

@@ -6,6 +6,7 @@
 #include "client/fuse/other_users.h"
 #include "wire/local/watch_probe.h"
 #include "wire/protocol/named_links.h"
+#include "wire/protocol/refused_naming.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -106,6 +107,9 @@ Status look_up_at_once(Request& request, std::string_view name) {
 }
 
 Status look_up_by_number(Request& request, const char* name) {
+  if (strcmp(name, kWasNamingRefused) == 0)
+    return Error{std::exchange(request.walk().was_naming_refused, false) ? kNamingWasRefused
+                                                                         : ENOENT};
   if (!request.mount.watchers.can_tell() && strcmp(name, kWatchProbe) == 0)
     return Error{EOPNOTSUPP};
   if (request.is_self_access() && std::string_view(name).starts_with(SelfAccess::kAtOnce))
@@ -252,10 +256,17 @@ Status save_before_moving(Request& request, Ino folder, const char* name, bool r
              : Status();
 }
 
+// In an outage the error may not be a loss, and a job must not hand it to its program.
+Status note_if_refused(Request& request, Ino near, Status saved) {
+  request.walk().was_naming_refused =
+      !saved && saved.error().code == EIO && !request.mount.share.client().is_cut_off(near);
+  return saved;
+}
+
 Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const char* name) {
   Share& share = request.mount.share;
   Ino file = ino_of(node);
-  AHEAD_TRY(save_before_naming(request, file));
+  AHEAD_TRY(note_if_refused(request, file, save_before_naming(request, file)));
   const std::shared_ptr<KernelFile> open = request.mount.kernel_files.find(file);
   const Place source = request.walk().source_of(file);
   Mutation link{.verb = Verb::link, .ino = file, .folder = ino_of(folder), .name = name};
@@ -295,9 +306,10 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
   if (folder != to_folder) request.note_move_lock(ino_of(folder));
   const bool replaces =
       request.mount.share.cache().find_name(ino_of(to_folder), to_name) != Ino::none;
-  AHEAD_TRY(save_before_moving(request, ino_of(folder), name, replaces));
-  if (flags & RENAME_EXCHANGE)
-    AHEAD_TRY(save_before_moving(request, ino_of(to_folder), to_name, true));
+  Status saved = save_before_moving(request, ino_of(folder), name, replaces);
+  if (saved && (flags & RENAME_EXCHANGE))
+    saved = save_before_moving(request, ino_of(to_folder), to_name, true);
+  AHEAD_TRY(note_if_refused(request, ino_of(folder), saved));
   if (flags == 0)
     request.unlinking = request.mount.common->unlinks.begin(request.mount.share, request.thread,
                                                             ino_of(to_folder), to_name);

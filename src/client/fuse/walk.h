@@ -104,6 +104,8 @@ class Walk {
   // The error on which the kernel walks the path once more.
   Error start_again();
 
+  bool was_naming_refused = false;  // see kWasNamingRefused; it outlasts the call
+
  private:
   std::optional<Inode> cached_name(const Inode& folder, std::string_view name) const;
   bool goes_on(Ino folder, std::string_view name, const Inode& found) const;

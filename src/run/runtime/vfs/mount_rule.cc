@@ -1,8 +1,21 @@
 #include "run/runtime/vfs/mount_rule.h"
 
 #include "run/runtime/vfs/facts.h"
+#include "wire/protocol/by_inode.h"
+#include "wire/protocol/refused_naming.h"
 
 namespace ahead::run {
+namespace {
+
+[[gnu::noinline]] bool was_naming_refused() {
+  Path path;
+  path.assign(job().settings.mount.text());
+  path.append("/"), path.append(kByInodeFolder), path.append("/"), path.append(kWasNamingRefused);
+  struct stat status;
+  return sys(SYS_stat, path.c_str(), &status) == -kNamingWasRefused;
+}
+
+}  // namespace
 
 void end_in_doubt(MountLoss why) {
   if (!job().settings.is_shell || &process() == job().first_process) die(describe(why));
@@ -25,6 +38,7 @@ long begin_change(Ino file, uint32_t& mount) {
 }
 
 long end_change(Ino file, uint32_t mount, long result) {
+  if (result == -EIO && was_naming_refused()) return result;
   const MountFailure failure = diagnose(mount, result);
   if (failure == MountFailure::none) return result;
   if (!had_no_effect(failure, result)) end_in_doubt(MountLoss::change);
