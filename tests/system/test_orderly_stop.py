@@ -1,6 +1,8 @@
 """What a daemon that is told to stop does with the calls that keep coming."""
+import fcntl
 import os
 import subprocess
+import termios
 import time
 
 import pytest
@@ -65,3 +67,25 @@ def test_a_daemon_that_has_been_paused_stops_without_waiting_for_a_jobs_change_t
     eventually(lambda: is_saved(centre, "second"))
     office.daemon("stop"), office.link("--rtt", "0ms"), office.daemon("start")
     assert job.finish().output == "saved\n"
+
+
+APPENDER = """import os, time
+file = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+os.write(file, b"first\\n"), os.fstat(file), print(flush=True), os.read(0, 1)
+for _ in range(10): os.write(file, b"later\\n"), os.fstat(file), print(flush=True), time.sleep(0.05)"""
+
+
+def has_read_all(job):
+    return fcntl.ioctl(job.process.stdin, termios.FIONREAD, bytes(4)) == bytes(4)
+
+
+@pytest.mark.lab(leases=False)  # a lease that is given back late counts as a read, as a killed daemon's does
+def test_a_job_that_appends_to_its_open_log_while_its_daemon_is_away_is_not_rolled_back(lab):
+    """P5. It looks at the time of that append, which a stranger's later read would change."""
+    office = lab.client("office", rtt="40ms")
+    job = office.start(f"exec {PYTHON} {script_file(lab, APPENDER)}", stdin=subprocess.PIPE)
+    job.read_line(), office.daemon("stop"), job.tell()
+    eventually(lambda: has_read_all(job))
+    office.daemon("start")
+    assert job.finish().stats["processes_rolled_back"] == 0
+    assert office.plain("cat log").output == "first\n" + "later\n" * 10

@@ -508,12 +508,14 @@ void JobServer::handle(const JobPtr& job, OpenFiles files) {
     for (const Ino file : writable.first(std::min(writable.size(), kInodesKeptOpenAtOnce))) {
       closes.add_job(*job->stream, file);
       closes.add_writer(file);
-      engine_.want({.kind = Want::Kind::inode, .fresh = true, .ino = file},
-                   [&engine = engine_, file, charged = charge(job, kQuestionBytes)](int error) {
-                     if (Inode now; !error && engine.cache().view().find_inode(file, now))
-                       engine.closed_files().note_saved(file, now.content_version);
-                     engine.closed_files().remove_writer(file);
-                   });
+      engine_.want(
+          {.kind = Want::Kind::inode, .fresh = true, .ino = file},
+          [&engine = engine_, file, charged = charge(job, kQuestionBytes)](int error) {
+            if (Inode now; !error && engine.cache().view().find_inode(file, now))
+              engine.closed_files().note_saved(file, now.content_version);
+            engine.closed_files().remove_writer(file);
+          },
+          *job->stream);  // another's read would make its unsaved writes late
     }
   }
   if (job->stream) closes.note_survey(*job->stream, files);

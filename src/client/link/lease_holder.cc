@@ -87,10 +87,16 @@ void LeaseHolder::give_back(Ino folder) {
   driver_.send(std::move(message));
 }
 
+// The sequencer would take a folder that is not named to have been read until now. A job's edit
+// that the next daemon sends would then be late, and its job be rolled back.
 void LeaseHolder::give_back_all() {
   const bool has_asked = last_asked_ > welcomed_at_;
+  KeepLeases message{.gives_back_all = true};
+  std::vector<Ino> held;
+  for (const auto& [ino, folder] : folders_) held.push_back(ino);
+  for (const Ino ino : held) lower(ino, Cover::nothing, message);
   forget_all();
-  if (has_asked) driver_.send({.gives_back_all = true});
+  if (has_asked) driver_.send(std::move(message));
 }
 
 void LeaseHolder::fetch_versions(const LeaseNews& news) {
