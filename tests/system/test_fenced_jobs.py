@@ -1,8 +1,9 @@
 """A job that has lost its lock changes nothing more, not even by way of the mount."""
+import os
 import subprocess
 
 import pytest
-from harness import BIN
+from harness import BIN, eventually
 from outsider_rig import python
 
 PAUSE = "echo ready; read -r _"
@@ -17,6 +18,14 @@ pages = mmap.mmap(os.open("data", os.O_RDWR), 0)
 print("ready"), sys.stdin.readline()
 pages[:5] = b"STALE"; pages.flush()"""),
 }
+# It takes its cue through memory, since any output would save its store. The file is too large to be saved unasked.
+UNSAVED_STORE = "truncate -s 40M data; " + python("""import mmap, os, time
+pages, cue = (mmap.mmap(os.open(path, os.O_RDWR), 0) for path in ["data", os.environ["CUE"]])
+if os.environ["MAPPER"] == "child" and os.fork(): os._exit(0)
+pages[0], print("ready", flush=True)
+while not cue[0]: pass
+pages[:5], cue[1] = b"STALE", 1
+while True: os.listdir(), time.sleep(0.05)""") + " | cat"
 
 
 @pytest.mark.lab(settings=['lock_lease = "2s"'])
@@ -34,6 +43,25 @@ def test_a_job_that_lost_its_lock_writes_nothing_through_the_mount(lab, writer):
     job.tell()
     job.finish(None, timeout=60)
     assert centre.plain("head -c5 data").output == "fresh", job.errors
+
+
+@pytest.mark.lab(settings=['lock_lease = "2s"'])
+@pytest.mark.parametrize("mapper", ["opener", "child"])
+def test_the_stores_of_a_job_that_is_ended_for_its_lost_lock_are_not_saved_as_it_dies(lab, mapper):
+    """P43. By then its opener is dying, or has long gone, and so cannot be found in the job."""
+    office, centre = lab.client("office"), lab.client("centre")
+    office.plain("echo first >data; : >lock")
+    (lab.scratch / "cue").write_bytes(bytes(2))
+    env = {"WRITER": UNSAVED_STORE, "CUE": lab.scratch / "cue", "MAPPER": mapper}
+    job = office.start('flock lock bash -ec "$WRITER"', env=env)
+    assert job.read_line() == "ready\n", job.errors
+    office.link("--cut")
+    centre.plain("flock lock sh -c 'echo fresh 1<>data'")
+    with open(lab.scratch / "cue", "r+b", 0) as cue:
+        cue.write(b"\1"), eventually(lambda: os.pread(cue.fileno(), 1, 1) == b"\1")
+    office.link("--heal"), job.finish(125)
+    office.plain("cat data >/dev/null", status=None)  # which sends the page, if the kernel still has it
+    assert centre.plain("head -c5 data").output == "fresh"
 
 
 def test_a_jobs_lock_is_released_only_after_its_writes_through_the_mount(lab):

@@ -103,6 +103,14 @@ class HeldLocks {
 
   // From the job's first lock on, its stream guards the supervisor and all that descends from it.
   void add_job(pid_t supervisor, StreamId stream);
+  // Its locks have been lost, and it is about to be told.
+  void note_fenced_job(StreamId stream);
+  // The kernel writes a mapping's pages as its process ends. By then that has no parent in the job,
+  // and the job may have gone. So these are the guards of the jobs that it was found in, by its
+  // lineage as of that generation. One that has been fenced counts on only for a process that
+  // `is_dying`, since `ahead shell` goes on with those that held no lock.
+  std::vector<StreamId> guards_of_jobs_in(const Lineage& lineage, uint64_t generation,
+                                          const std::function<bool()>& is_dying) const;
   // While the result lasts, the jobs among these guards neither release a lock nor end their
   // streams. Those that have ended already are taken out, since the servers would call them lost.
   std::shared_ptr<void> hold_up_jobs(std::vector<StreamId>& guards);
@@ -150,6 +158,12 @@ class HeldLocks {
     std::vector<Bystander> bystanders;
   };
 
+  struct FencedJob {
+    StreamId stream{};
+    pid_t supervisor = 0;
+    uint64_t generation = 0;  // a later lineage has another process of that number
+  };
+
   struct LongWrite {
     uint64_t follows = 0;        // a batch
     bool are_all_taken = false;  // of the writes that had been admitted
@@ -179,8 +193,9 @@ class HeldLocks {
   uint64_t last_batch_ = 0;
   std::condition_variable judged_;
   std::function<void()> wake_;
-  std::map<StreamId, pid_t> jobs_;   // with their supervisors, or 0 once those have gone
-  std::deque<StreamId> ended_jobs_;  // the latest
+  std::map<StreamId, pid_t> jobs_;     // with their supervisors, or 0 once those have gone
+  std::deque<StreamId> ended_jobs_;    // the latest
+  std::deque<FencedJob> fenced_jobs_;  // likewise
   std::map<std::pair<StreamId, Ino>, LongWrite> long_writes_;
 };
 

@@ -45,6 +45,31 @@ void HeldLocks::add_job(pid_t supervisor, StreamId stream) {
   generation_ += jobs_.emplace(stream, supervisor).second;
 }
 
+void HeldLocks::note_fenced_job(StreamId stream) {
+  const std::lock_guard lock(mutex_);
+  const auto job = jobs_.find(stream);
+  if (job == jobs_.end() || std::ranges::count(fenced_jobs_, stream, &FencedJob::stream) > 0)
+    return;
+  fenced_jobs_.push_back({stream, job->second, ++generation_});
+  if (fenced_jobs_.size() > kMaxJobsOfUser) fenced_jobs_.pop_front();
+}
+
+std::vector<StreamId> HeldLocks::guards_of_jobs_in(const Lineage& lineage, uint64_t generation,
+                                                   const std::function<bool()>& is_dying) const {
+  const auto is_in = [&](pid_t supervisor) { return std::ranges::count(lineage, supervisor) > 0; };
+  std::vector<StreamId> guards;
+  std::unique_lock lock(mutex_);
+  for (const auto& [stream, supervisor] : jobs_) {
+    if (is_in(supervisor)) guards.push_back(stream);
+  }
+  const bool was_fenced = std::ranges::any_of(fenced_jobs_, [&](const FencedJob& job) {
+    return job.generation > generation && is_in(job.supervisor);
+  });
+  lock.unlock();
+  if (was_fenced && is_dying()) guards.push_back(kLost);
+  return guards;
+}
+
 std::shared_ptr<void> HeldLocks::hold_up_jobs(std::vector<StreamId>& guards) {
   if (guards.empty()) return nullptr;
   const std::lock_guard lock(mutex_);

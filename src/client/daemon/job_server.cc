@@ -417,6 +417,7 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
           engine_.held_locks().add_job(job->status.pid, *job->stream);
         job->status.open_batches--;
         if (!verdict) {
+          if (verdict.error().code == ENOLCK) engine_.held_locks().note_fenced_job(*job->stream);
           const bool may_go_on = job->hello.is_patient && verdict.error().code == ENOLCK;
           return send(*job, JobRefused{verdict.error().message, may_go_on});
         }

@@ -57,7 +57,8 @@ struct Handle {
   // The thread that opened it or wrote last, and its guards as of that generation of HeldLocks.
   pid_t writer = 0;
   Guards guards;
-  Lineage lineage;  // of `writer`, if it has written under a lock
+  Lineage lineage;  // of `writer`, if it has written under a lock or may be in a job
+  uint64_t lineage_generation = 0;
   // The threads whose writes may be unsaved, each with the count of `write_count` at its last.
   std::map<pid_t, uint64_t> unsaved_writers;
   std::unordered_set<pid_t> waiting_writers;  // see kSaveEachWrite

@@ -69,6 +69,8 @@ inline UntoldLosses& untold_losses(MountState& mount) { return *mount.common->un
 // Returns the new inode.
 Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
                            std::string_view target = {});
+// That thread has opened the file, or writes to it. Needs the handle's mutex, unless it is new.
+void note_writer(MountState& mount, Handle& handle, pid_t thread);
 // Comes after the file's unsaved writes, and like them fails if its locks have been lost.
 Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations);
 Mutation lock_request(fuse_ino_t node, uint64_t owner, const struct flock& range);
