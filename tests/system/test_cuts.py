@@ -78,25 +78,33 @@ def test_commands_that_meet_each_take_their_snapshots_at_one_moment(lab):
     assert saved.errors == ""
 
 
-@pytest.mark.lab(servers=6, groups=2, seconds=120)
+def check_snapshots_during(lab, disturb):
+    taken = 0
+    with writing(lab), ThreadPoolExecutor(1) as pool:
+        reader = lab.client("reader")
+        faults = pool.submit(disturb)
+        while (taken == 0 or not faults.done()) and (taken := taken + 1) < 120:
+            ahead(f"snapshot create {lab.folder} / s{taken} --recursive --patience 100s")
+            ends(reader, f".snapshot/s{taken}")
+        faults.result()
+
+
+@pytest.mark.lab(servers=3, seconds=120)
 @pytest.mark.parametrize("fault, cure", [("kill", "start"), ("pause", "resume")])
-def test_snapshots_are_of_one_moment_through_failovers_and_moves(lab, fault, cure):
+def test_snapshots_are_of_one_moment_through_failovers(lab, fault, cure):
     def disturb():
-        for volume, group in ("a", 2), ("c", 1):
+        for volume in "a", "c":
             victim = lab.leader(volume)
             lab.server(victim, fault)
             eventually(lambda: lab.leader(volume) != victim)
             lab.server(victim, cure)
-            lab.volume("move", volume, group=group)
+    check_snapshots_during(lab, disturb)
 
-    taken = 0
-    with writing(lab), ThreadPoolExecutor(1) as pool:
-        faults, reader = pool.submit(disturb), lab.client("reader")
-        while not faults.done() and (taken := taken + 1) < 120:
-            ahead(f"snapshot create {lab.folder} / s{taken} --recursive --patience 100s")
-            ends(reader, f".snapshot/s{taken}")
-        faults.result()
-    assert taken > 1
+
+@TWO_SINGLE_SERVERS
+def test_snapshots_are_of_one_moment_through_moves(lab):
+    moves = [("a", 2), ("c", 1), ("a", 1), ("c", 2)]
+    check_snapshots_during(lab, lambda: [lab.volume("move", volume, group=group) for volume, group in moves])
 
 
 def test_recursive_takes_only_the_volumes_below_and_names_one_that_refuses(lab):
