@@ -1,5 +1,4 @@
 """A job's shared mappings of the share, beside other writers and across restarts."""
-import ctypes
 import os
 import subprocess
 import time
@@ -10,7 +9,7 @@ from cut_link_rig import python_program
 from file_rig import script_file
 from harness import PYTHON, ahead
 from harness.stale import PAUSE
-from restart_rig import pausing_python, restart_daemon, start_ready
+from restart_rig import LOST_STORES, assert_ended_for, pausing_python, restart_daemon, start_ready
 
 STORES_AT_BOTH_ENDS = """import mmap, os
 table = mmap.mmap(os.open("table", os.O_RDWR), 0)
@@ -154,6 +153,11 @@ os.pwrite(writer, b"new", at), os.fsync(writer), print(view[at:at + 3].decode())
     assert job.finish(None).output == "new\n" or (job.status, job.output) == (125, ""), (job.status, job.output)
 
 
+def end_with_daemon(client, job, ending, meanwhile=lambda: None):
+    client.daemon(ending), job.process.wait(60), meanwhile(), client.link("--heal"), client.daemon("start")
+    assert_ended_for(job.finish(None), LOST_STORES)
+
+
 @pytest.mark.parametrize("ending", ["stop", "kill", "control"])
 def test_a_move_through_a_writable_mapping_keeps_one_copy_across_a_restart(lab, ending):
     """P22, P23, P28: stores to a dead mount's pages give no error."""
@@ -163,7 +167,10 @@ def test_a_move_through_a_writable_mapping_keeps_one_copy_across_a_restart(lab, 
 view[0], pause()
 view[:9] = open("source", "rb").read(9)
 view.close(), os.unlink("source")"""))
-    restart_daemon(office, ending), job.tell(), job.finish(None)
+    if ending == "control":
+        job.tell(), job.finish()
+    else:
+        end_with_daemon(office, job, ending)
     assert "only copy" in centre.plain("head -qc 9 source target", status=None).output, job.errors
 
 
@@ -252,59 +259,23 @@ flags[2] = 1
 thread.join(), os.wait(), pages.flush()"""
 
 
-@pytest.mark.parametrize("ending", ["stop", "kill"])
-def test_processes_and_threads_that_store_throughout_a_restart_lose_no_store(lab, ending):
+@pytest.mark.parametrize("ending", ["stop", "kill", "control"])
+def test_processes_and_threads_that_store_throughout_lose_no_store_unless_their_job_is_ended(lab, ending):
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("truncate -s 40M counters")
     job = start_ready(office, pausing_python(lab, COUNTERS))
-    restart_daemon(office, ending), job.tell()
+    if ending != "control":
+        return end_with_daemon(office, job, ending)
+    job.tell()
     made = [line.split()[1] for line in sorted(job.finish().output.splitlines())]
     assert centre.plain("od -An -tu8 -N16 counters").output.split() == made
 
 
-@pytest.mark.parametrize("ending", ["stop", "kill"])
-def test_unsaved_stores_outlast_two_restarts(lab, ending):
-    office, centre = lab.client("office"), lab.client("centre")
-    centre.plain("truncate -s 40M file")
-    job = start_ready(office, pausing_python(lab, """pages = mmap.mmap(os.open("file", os.O_RDWR), 0)
-pages[:3] = b"one"
-pause()
-pages[9000:9003] = b"two"
-pause()
-pages[9003:9008] = b"three\""""))
-    restart_daemon(office, ending), job.tell()
-    assert job.read_line() == "ready\n", job.errors
-    restart_daemon(office, ending), job.tell(), job.finish()
-    assert centre.plain("tr -d '\\0' <file").output == "onetwothree"
-
-
-def test_stores_outlast_a_restart_though_the_kernel_has_failed_to_write_them_back(lab):
-    office, centre = lab.client("office"), lab.client("centre")
-    centre.plain("truncate -s 40M file")
-    job = start_ready(office, pausing_python(lab, 'pages = mmap.mmap(os.open("file", os.O_RDWR), 0); pages[0] = 65; pause()'))
-    mount = os.open(office.mount, os.O_RDONLY)
-    office.daemon("kill"), ctypes.CDLL(None).syncfs(mount), os.close(mount), office.daemon("start")
-    job.tell(), job.finish()
-    assert centre.plain("head -c 1 file").output == "A"
-
-
-def test_stores_from_before_a_restart_do_not_undo_what_a_colleague_has_saved_meanwhile(lab):
-    office, centre = lab.client("office"), lab.client("centre")
-    centre.plain("truncate -s 40M file; : >original")
-    job = start_ready(office, pausing_python(lab, """pages = mmap.mmap(os.open("file", os.O_RDWR), 0)
-pages[100:103] = b"own"
-pause(), os.unlink("original")"""))
-    office.daemon("kill"), centre.plain("printf theirs 1<>file"), office.daemon("start")
-    job.tell(), job.finish()
-    assert centre.plain("tr -d '\\0' <file").output == "theirsown"
-
-
-def test_a_job_ends_if_a_colleague_has_changed_the_very_bytes_of_its_unsaved_stores(lab):
+def test_unsaved_stores_undo_nothing_that_a_colleague_has_saved_since_the_daemon_died(lab):
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("truncate -s 40M file; : >original")
     job = start_ready(office, pausing_python(lab, """pages = mmap.mmap(os.open("file", os.O_RDWR), 0)
 pages[0], pause(), pages.write(b"own"), pause(), os.unlink("original")"""))
     office.link("--cut"), job.tell(), job.read_line()
-    office.daemon("kill"), centre.plain("printf theirs 1<>file"), office.link("--heal"), office.daemon("start")
-    assert "unsaved stores" in job.finish(125).errors
+    end_with_daemon(office, job, "kill", lambda: centre.plain("printf theirs 1<>file"))
     assert centre.plain("head -c 6 file; ls original").output == "theirsoriginal\n"
