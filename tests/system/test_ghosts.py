@@ -122,7 +122,7 @@ def test_a_chmod_of_a_restored_folder_waits_for_a_sequencer_that_has_missed_the_
     lab.volume("create", "projects/live/chip", group=3)
     ahead(f"backup {lab.folder} file", lab.scratch)
     root.daemon("stop")
-    old_table = (data(lab, 2) / "volumes/table").read_bytes()
+    old_table = (data(lab, 3) / "volumes/table").read_bytes()
     lab.server(2, "wipe"), (data(lab, 2) / "found").touch(), lab.server(2, "start")
     ahead(f"restore {lab.folder} file --volume projects", lab.scratch)
     root.daemon("start")
@@ -131,9 +131,10 @@ def test_a_chmod_of_a_restored_folder_waits_for_a_sequencer_that_has_missed_the_
     writer = root.start_plain("echo in; read; echo later >later", cwd="projects/live/chip", stdin=subprocess.PIPE)
     closer = root.start_plain("echo in; read; chmod 700 .", cwd="projects/live", stdin=subprocess.PIPE)
     reader.read_line(), writer.read_line(), closer.read_line()
-    lab.server("1,2", "stop"), lab.server(3, "pause")
-    (data(lab, 2) / "volumes/table").write_bytes(old_table), (data(lab, 2) / "vouch").touch()
-    lab.server(2, "start"), lab.server(3, "resume")
+    lab.server("all", "stop")
+    for number in 2, 3:
+        (data(lab, number) / "volumes/table").write_bytes(old_table), (data(lab, number) / "vouch").touch()
+    lab.server("2,3", "start")
     closer.tell()
     has_closed = closer.finish(None).status == 0
     writer.tell(), writer.finish(), reader.tell()
