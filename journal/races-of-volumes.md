@@ -24,6 +24,8 @@ And a `chmod` *during* the restore, between the pin and the new ghosts, is overw
 
 **Both were closed later, with no new format.** A copy that is too old shows itself: a volume's path leads through the folder, and its `above` lacks it. A mending that is under way has the root
 there twice. A change of the folder now waits in either case. What is left is a `chmod` between the end of the folder's restore and its pin, which no sequencer knows to be special.
+The first window was real: with an old table put back on two groups, a user read a file that was made after `chmod 700` had returned. Now the `chmod` fails with `EBUSY` until the table arrives.
+Our first test passed without the fix, since the group below gave the new table away.
 
 ## Others of the kind
 

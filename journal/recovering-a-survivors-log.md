@@ -44,4 +44,7 @@ The last two come from reading. A unit test covers the choice in the second; the
 
 The same script, with its old recipe unchanged: the survivor recovered 51 entries for one volume and 97 for the other, and both ended at the same entry. The job, which had printed 154 lines, carried on, and both files had 196.
 
+Under load, with one server already down so that the survivor had to hold everything, writers saved files of 5 bytes to 700 kB in three volumes until both servers were killed. In 12 runs, half by
+each recipe, all 9,514 saved files came back. Two of those runs were killed just after etcd had begun a new log file. All this was with etcd 3.4.23: the files of 3.5 and 3.6 have not been tried.
+
 **Not done.** Survivors do not fetch blobs from each other, so of two, one may have a record and the other its content. An outside etcd's log is not read; such a group needs no founding while that etcd lives.
