@@ -150,6 +150,19 @@ print(group, flush=True), os.read(ended, 1), print("ended", flush=True), sys.std
     stale.job.finish()
 
 
+@GUESSES
+def test_a_group_in_the_jobs_own_session_is_stopped_only_once(lab, guess):
+    """P15. Had the leader's relay stayed in the group, it would pass its copy of the stop on after the SIGCONT."""
+    job = after_a_guess(lab, guessing_python(lab, """def command():
+    os.setpgid(0, 0), pause(), is_fresh(), os.kill(0, signal.SIGTTIN), sys.stdin.read()
+def shell():
+    os.setsid()
+    child = fork(command)
+    while os.WIFSTOPPED(os.waitpid(child, os.WUNTRACED)[1]): os.killpg(child, signal.SIGCONT), print("stopped")
+wait(fork(shell))"""), guess)
+    assert job.output == "stopped\n"
+
+
 @contextlib.contextmanager
 def stuck_in_a_wrong_guess(lab, start=""):
     """The mount is another client's, whose daemon is paused. Yields the job, its first pid, and what lets the mount answer."""

@@ -3,10 +3,12 @@
 #include <asm/prctl.h>
 #include <linux/futex.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 
 #include "run/runtime/kernel/exit_hold.h"
 #include "run/runtime/kernel/group_stand_in.h"
@@ -18,10 +20,28 @@ extern "C" const char __executable_start[];
 namespace ahead::run {
 namespace {
 
-// What is sent to the group reaches the successor by itself. Only the leader of a group in a
-// session that the job has made has nowhere to go.
+// The child exits at once, and sends no signal. It shares our stack, and so must not touch it.
+long start_empty_child() {
+  long pid = SYS_clone;
+  asm volatile("syscall; test %%rax, %%rax; jnz 1f; mov %1, %%eax; xor %%edi, %%edi; syscall; 1:"
+               : "+a"(pid)
+               : "i"(SYS_exit), "D"(long{CLONE_VM | CLONE_FILES}), "S"(0L)
+               : "rcx", "r11", "memory", "cc");
+  return pid;
+}
+
+// What is sent to the group reaches the successor by itself. In a session that the job has made,
+// a group's leader can neither join the supervisor nor start a session, so it joins a group that it
+// makes for a child. Only the leader of such a session has nowhere to go.
 void leave_group(pid_t supervisor) {
-  if (sys(SYS_setpgid, 0, supervisor) < 0) sys(SYS_setsid);
+  if (sys(SYS_setpgid, 0, supervisor) == 0 || sys(SYS_setsid) >= 0 ||
+      sys(SYS_getsid, 0) == sys(SYS_getpid))
+    return;
+  const long child = start_empty_child();
+  if (child < 0) return;
+  if (sys(SYS_setpgid, child, child) == 0) sys(SYS_setpgid, 0, child);
+  sys(SYS_kill, child, SIGKILL);  // a SIGSTOP for the old group may have reached it
+  sys(SYS_wait4, child, 0, __WALL, 0);
 }
 
 void hand_over_pending_signals() {

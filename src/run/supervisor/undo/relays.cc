@@ -52,6 +52,10 @@ void pass_on(const Relay& relay, siginfo_t info, uint32_t recent = 8) REQUIRES_J
   const auto is_same = [&](const LoggedSignal& logged) {
     return logged.sender == info.si_pid && logged.code == info.si_code;
   };
+  // The job's own processes never aim at a relay, so what it has from them was for its group.
+  Processes& all = job().processes;
+  const Process* const sender = has_sender ? all.find(all.known_pid(info.si_pid)) : nullptr;
+  if (sender && !sender->is_outside && !all.relays.find(info.si_pid) && shares_group(relay)) return;
   if (!(has_sender || is_for_owner || is_for_leader) ||
       has_own_copy(relay, signal, recent, is_same))
     return;
