@@ -10,7 +10,7 @@ Found by: a tester of the fix for [an ignored Ctrl-Z](control-z-suspended-a-job-
 **Fix.** `ahead run` remembers the stop that it has put off until the next `SIGCONT`, and stops when its command does. A stop in which the command only waits to be lent the terminal does not count.
 `ahead shell` always passes Ctrl-Z on to a script around it, since the key would have stopped that script whatever its command does. And an `ahead run` that leads its session again undoes a stop of the command's group, which no shell could continue.
 
-**Not fixed.** A `SIGTSTP` that comes after `bg`, but before `ahead run` has had a core again, stops it at once, ahead of its command. A second round in the test met that once in 20 runs, and was taken out.
+**Later.** A `SIGTSTP` that came after `bg`, but before `ahead run` had had a core again, stopped it at once, ahead of its command. A second round in the test met that once in 20 runs. [Following the command](../stopping-with-the-command.md) has replaced this fix, and ended that.
 
 **Cost.** If the command is stopped much later for another reason, `ahead run` stops too, and a `SIGCONT` to the command alone does not continue it. The fix caused two hangs: [after such a pause](a-job-never-returned-after-its-command-was-paused.md), and [under a script that catches the signal](control-z-stopped-a-shell-under-a-script-that-caught-it.md).
 

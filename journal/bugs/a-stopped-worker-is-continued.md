@@ -13,8 +13,10 @@ to a stop in the first tenth of a second: `ahead run -- perl -e 'setpgrp; kill S
 **Rejected on paper.** Continuing only the members that asked: a rollback stops a process again with `SIGSTOP`, which would then stay stopped for good.
 Making the group beforehand, with the scout in it: the command's `setsid` would fail.
 
-**Not fixed.** If a member does ask for the terminal, the whole group is continued. Before Linux 5.17, and for a set-user-id program, `/proc` shows no signal, and any stop still counts.
+**Later.** If a member did ask for the terminal, the whole group was continued. Now those that were stopped before are left out: they still have the request's `SIGTTIN` pending. One that a rollback has stopped again has not, and is continued.
+
+**Not fixed.** Before Linux 5.17, and for a set-user-id program, `/proc` shows no signal. The supervisor knows it for its own children. But under `--wait`, or below a plain program, any stop from before the scout joined still counts.
 
 **Cost.** By the code, a request made before the scout joins is missed if a plain program in the group ignores `SIGTTIN` and takes the news of its child's stop.
 
-**Test.** `test_a_worker_that_its_command_has_stopped_stays_so_at_fg`.
+**Test.** `test_a_worker_that_its_command_has_stopped_stays_so_at_fg`, and the two about a stopped worker in `tests/system/test_stops_of_the_command.py`.

@@ -20,6 +20,8 @@ but only as well as the machines agree on the time of day.
 
 **What remains.** With such a date the write is still dropped if the job's copy of the file was stale, if the job has rolled back since the write, or if the
 servers are of an earlier release.
+The stale copy was tried later, and the write was dropped, with the output after it. That is a run in which the key found the command inside that write, so nobody is misled. Keeping it would be the danger:
+the new sequencer cannot tell whether the colleague wrote before the key or after.
 
 **Cost.** Such a batch may wait for one probe of the other volume's clock, and for 0.3 s if that is down. Each change takes 32 more bytes of the journal.
 

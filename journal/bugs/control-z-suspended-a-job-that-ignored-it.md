@@ -11,7 +11,7 @@ Found by: a tester of the fixes to jobs
 A later test failed once in 80 runs under load: a key in the job's first moments still stopped it. `--wait` had no witness of its group yet, and took another path. Both now take the same.
 And the supervisor names the command before that can run. Half a second's sleep before the witness showed that fault, and one more: `--wait` missed a stop that it heard of before the signal that had asked for it.
 
-**Not fixed.** They still stop for a command that catches the signal and goes on. Waiting to see what its handler does would keep the prompt away on a cut link.
+**Later.** They still stopped for a command that caught the signal and went on. Now they [follow the command](../stopping-with-the-command.md), and predict nothing.
 
 **Cost.** Up to three reads of `/proc` for each Ctrl-Z.
 

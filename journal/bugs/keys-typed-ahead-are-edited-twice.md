@@ -20,3 +20,4 @@ mode. So a zero byte in that line, or a quoted Ctrl-D at its end, is taken for C
 
 **Elsewhere.** Two of 80 pasted lines were once missing. That did not recur in 80 pastes on the earlier programs, of which 39 lost their Ctrl-D,
 nor in 209 after this fix, of which none did. The pastes came in pieces of 37 to 8,000 bytes while `ahead shell` started. Its cause is unknown.
+A later 337 pastes on three busy cores, some under `--wait` or `--chaos`, lost no line of the file or of the echo.

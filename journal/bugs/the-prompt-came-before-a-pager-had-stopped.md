@@ -7,6 +7,6 @@ Found by: a tester of the clients in daily use
 
 **Cause.** `Signals::hear_stop()` stops `ahead run` as soon as its group gets `SIGTSTP`. It does not wait for a command that catches the signal to stop itself.
 
-**Fix.** None yet: it is open.
+**Fix.** `ahead run` [stops only when its command has](../stopping-with-the-command.md). `ahead shell` does too, and first gives the screen up to a second for the pager's last output.
 
 **Test.** `test_the_prompt_comes_once_the_command_has_stopped`.

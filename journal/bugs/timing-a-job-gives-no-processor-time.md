@@ -8,6 +8,6 @@ That was so every time. With `--wait` both are right.
 
 **Cause.** By the code: The command is a child of the supervisor, and `run_ahead` in `run/supervisor/start/front.cc` returns without having reaped that.
 
-**Fix.** None yet: it is open.
+**Fix.** If the job has ended, the supervisor reaps its children, and `ahead run` reaps the supervisor. That [cannot be done](../cannot-fix/novice2.md) while a process outlives the command.
 
-**Test.** `test_the_usage_of_ahead_run_includes_that_of_its_command`, an expected failure.
+**Test.** `test_the_usage_of_ahead_run_includes_that_of_its_command`.
