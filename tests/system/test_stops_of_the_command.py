@@ -155,6 +155,23 @@ print("state", open(f"/proc/{worker.pid}/stat").read().split()[2], "end"), worke
         assert "state T end" in terminal.transcript
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="drops a capability")
+@pytest.mark.parametrize("launcher", [f"{AHEAD} run --", ""], ids=["job", "control"])
+def test_a_stopped_worker_stays_so_at_fg_though_proc_does_not_show_its_signal(lab, launcher):
+    """P1, P27. So it is for any process before Linux 5.17, and here for one that may not be traced."""
+    (lab.scratch / "runner").write_text("""import ctypes, os, signal, time
+if not (worker := os.fork()): ctypes.CDLL(None).prctl(4, 0, 0, 0, 0), os.kill(os.getpid(), signal.SIGSTOP), os._exit(0)
+os.waitpid(worker, os.WUNTRACED), print("ready", flush=True)
+while not os.path.exists(os.environ["HOME"] + "/go"): time.sleep(0.05)
+time.sleep(1), print("state", open(f"/proc/{worker}/stat").read().split()[2], "end"), os.kill(worker, signal.SIGKILL)""")
+    with prompt(lab, lab.client("office", "20ms")) as terminal:
+        terminal.type(f"setpriv --bounding-set=-sys_ptrace {launcher} timeout 100 {PYTHON} ~/runner &\n", "ready")
+        shell = os.tcgetpgrp(terminal.master)
+        terminal.type("fg\n"), eventually(lambda: os.tcgetpgrp(terminal.master) != shell)
+        (lab.scratch / "go").touch(), terminal.expect("prompt> ")
+        assert "state T end" in terminal.transcript
+
+
 @pytest.mark.parametrize("launcher", [f"{AHEAD} run --", ""], ids=["job", "control"])
 def test_control_z_suspends_a_pipeline_whose_first_command_has_run_ahead_to_its_end(lab, launcher):
     """P1, P31. In a run that waited it would still be writing. The shell waits for the whole pipeline to stop."""
@@ -179,3 +196,17 @@ def test_control_z_gives_the_prompt_back_on_a_cut_link(lab, verb, step):
         terminal.type(f"{AHEAD} {verb} -- dash ~/script\n", "ready")
         office.link("--cut"), terminal.type("\n", "ahead: waiting"), terminal.type(CONTROL_Z, "Stopped")
         office.link("--heal"), terminal.type("fg; echo status-$?\n", "status-0")
+
+
+@pytest.mark.lab(leases=False)
+def test_a_shell_in_the_job_hears_of_control_z_though_its_commands_child_waits_for_its_program(lab):
+    """P1, P15. dash and make start programs by vfork, and cannot stop until their child has called execve."""
+    office = lab.client("office", "20ms")
+    lab.client("centre").plain("{ echo '#!/bin/sh'; echo exec sleep 100; seq 300000; } >unknown; chmod +x unknown")
+    (lab.scratch / "script").write_text("echo ready; read x; ./unknown; :")
+    with prompt(lab, office) as terminal:
+        terminal.type(f"PS1=inner$((1 + 1)) {AHEAD} shell -- bash --norc -i\n", "inner2")
+        terminal.type("dash ~/script\n", "ready"), office.link("--cut"), terminal.type("\n", "ahead: waiting")
+        terminal.type(CONTROL_Z, "^Z"), office.link("--heal")
+        assert terminal.shows("Stopped", 60)
+        terminal.type("kill -9 %1\n")
