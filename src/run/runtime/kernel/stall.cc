@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <climits>
 
+#include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/upcalls.h"
 
@@ -91,7 +92,12 @@ bool sleep_until(EventCount::Ticket ticket, Time longest, uint64_t wanted) {
   const timespec timeout = to_span(longest);
   const SyscallArgs sleep =
       syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &timeout);
-  const uint64_t mask = program_mask() | (program().caught & ~wanted) | kReservedSignals;
+  // A vfork parent cannot stop until its child has called execve, so its shell would wait for ever
+  // if Ctrl-Z stopped the child here. For the job's command, the supervisor reports the child's
+  // stop.
+  const bool holds_parent = program().borrows_memory && process().lender != job().first_process;
+  const uint64_t mask = program_mask() | (program().caught & ~wanted) | kReservedSignals |
+                        (holds_parent ? kTerminalStops : 0);
   const bool earlier = std::exchange(me.interrupted, false);
   set_signal_mask(mask);
   guarded_syscall(&sleep);
