@@ -52,6 +52,7 @@ A command that is in a call on the mount stops only when the call returns, as it
 | After quick stops and continuations of the group, something stayed stopped, in one run of the test | A stop signal and `SIGCONT` discard each other. We looked for one and then for the other, missed both, and passed the group's signal on a second time |
 | A last `SIGTSTP` for `ahead run` alone was lost, in 5 of 2,028 rounds | It had stopped for old news while the supervisor was passing a `SIGCONT` on, and the `SIGCONT` that woke it discarded the stop. It now waits for the supervisor. Then none of 2,177 was lost |
 | "Stopped" came again just after `fg`, once | The news of the old stop still stood when the command stopped to ask for the terminal. Then 360 runs of those tests passed |
+| A `SIGCONT` for `ahead run` alone was lost to the `SIGTSTP` after it, in 1 of 40 runs | It saw the `SIGCONT` pending as it woke, and counted on reading it. It now owes the command that signal from the moment it wakes |
 
 A round is 1 to 8 alternating signals, up to 0.5 ms apart, on three busy cores. Sent to the group, 14,341 rounds all ended right. Sent to `ahead run` alone, the last `SIGCONT` was lost in 15 of 9,110: see [why that stays](cannot-fix/continue1.md).
 
