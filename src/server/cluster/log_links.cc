@@ -55,7 +55,7 @@ void refresh_log_links(const std::string& data) {
   const std::string member = data + "/cluster/etcd";
   if (!etcd::Process::has_state(member)) return;
   for (const char* part : {"/member/snap", "/member/wal"})
-    refresh(member + part, log_links(data) + part);
+    refresh(member + part, linked_member(data) + part);
   refresh(data + "/cluster/parcels", linked_blobs(data));
 }
 

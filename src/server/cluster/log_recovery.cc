@@ -180,8 +180,8 @@ Status empty_folder(const std::string& folder) {
 }
 
 Status recover_from_links(const std::string& data, const ClusterConfig& config) {
-  if (etcd::Process::has_state(log_links(data)))
-    return recover_stores(data, config, log_links(data), linked_blobs(data));
+  if (etcd::Process::has_state(linked_member(data)))
+    return recover_stores(data, config, linked_member(data), linked_blobs(data));
   if (!exists(data + "/store/CURRENT")) return {};
   const auto store = Store::open_to_read(data + "/store");
   AHEAD_TRY(store);
