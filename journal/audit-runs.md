@@ -346,6 +346,10 @@ They ran side by side on the release's source, `8a2f499f`, at a load of 100 to 6
 | The seven black-box checks, without leases | | **Six held.** `storm` had 4,333 bystanders "rolled back or made to wait". Run again at a lower load it held: 300 readers restarted within 97 ms, and 5,000 were untouched |
 | Every flow under `--chaos` | 29 | All were right |
 
+**The shared lock was looked for again, and not found.** The plan of that comparison was `counter ranges ends stream settings fifo execute eventfd names rename slots`, in `$TMPDIR` and on the share.
+20 comparisons of a like plan with more locks (50 faults, 1,062 processes rolled back) agreed, as did 18 of locks, forks and threads alone. We guessed that a rollback forgets an owner's locks,
+and that the servers then miss the conflict on a removed file. All 24 cases of that were refused rightly: both kinds of lock, confirmed or not, after an undone unlock or close, on a file that was old, removed or replaced.
+
 ## Results with volumes, leases and private objects
 
 An independent audit ran on eight separate machines: two groups of three servers, a machine 60 ms from them, and one beside

@@ -63,3 +63,8 @@ What outsiders read [cannot be fixed](cannot-fix/novice1.md).
 
 When the relay ends, [the witness](bugs/signals-missed-a-group-that-had-another-number.md) goes on alone until the real group is empty. It looks ten times a second, so the number outlives the group by up to 0.1 s.
 From Linux 6.9 on it signals through a pidfd, which a later group with the same number cannot take over.
+
+## The storm
+
+On three cores of a machine at a load of 150 to 600, the storm of 5,300 processes missed its time limits before this change and after. With 45 s to start and a round trip of 24 s, in place of 12 and 8,
+every line was right, 301 processes were rolled back, and 1.75 GB was unconfirmed at the peak. 927 bystanders were still later than 3.5 s, so its timing has not been checked.
