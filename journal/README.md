@@ -16,7 +16,7 @@ Some words recur:
 three entries below are the place to start.
 
 [bugs/](bugs) has a short entry for each bug: how it showed, what caused it, how it was fixed and at what cost, and which test shows it.
-`grep -rw 'Bug: ID' journal/bugs` finds one by its id.
+`grep -rw 'Bug: ID' journal/bugs` finds one by its id. [cannot-fix/](cannot-fix) has the proofs for the bugs that stay, and [sightings](sightings.md) what was seen only once.
 
 ## Running ahead
 
@@ -62,11 +62,20 @@ three entries below are the place to start.
 | [deadlocks-between-jobs](deadlocks-between-jobs.md) | Why did two jobs sometimes miss their deadlock, and which ones may stay unreported? |
 | [dead-jobs](dead-jobs.md) | How can a killed job be sure that its last batch will never land? |
 | [plain-programs](plain-programs.md) | How do gdb, sudo and 32-bit programs get out of a filter that cannot be removed? |
+| [stopping-with-the-command](stopping-with-the-command.md) | How does `ahead run` stop exactly when its command does, and predict nothing? |
+| [every-pid-is-a-relay](every-pid-is-a-relay.md) | How do outsiders reach a process by any pid that it has had, and what bounds the relays? |
+| [copies-of-group-signals](copies-of-group-signals.md) | What may a checkpoint do with its copies of the signals to its group? |
+| [never-guess-a-dead-mount](never-guess-a-dead-mount.md) | What becomes of a call that was on its way when the daemon ended, and who is ended in a shell? |
+| [long-uploads](long-uploads.md) | Why did a colleague's `ls` keep rolling back a copy over a narrow link? |
 
 ## The client and its mount
 
 | Entry | The question |
 |---|---|
+| [one-inode-for-all](one-inode-for-all.md) | How do a shared host's users share one inode, and whom does a revocation kill? |
+| [orderly-stop](orderly-stop.md) | How does a daemon stop and leave no change in doubt? |
+| [folder-locks](folder-locks.md) | How does a `flock` that sends the daemon nothing hold across machines? |
+| [seen-pages](seen-pages.md) | How does a mapping's page avoid undoing another machine's bytes? |
 | [client-cache](client-cache.md) | How can thousands of short processes read one cache without a lock? |
 | [client-prefetch](client-prefetch.md) | How is a cold cache filled without downloading the whole share? |
 | [followers-zeros](followers-zeros.md) | Why did the follower of a log read zeros on Linux 6.1? |
@@ -98,6 +107,11 @@ three entries below are the place to start.
 | [facts-that-keep-changing](facts-that-keep-changing.md) | How does a build keep its speed while colleagues save its headers? |
 | [read-leases](read-leases.md) | Leases or guesses for reads, and what do leases cost writers, builds and servers? |
 | [times](times.md) | How is an edit that is saved late kept newer than what was built meanwhile? |
+| [seen-times-never-move](seen-times-never-move.md) | May a late rename move a time that somebody has seen? |
+| [overdrafts](overdrafts.md) | How is a write that has returned saved beyond a quota, within a bound? |
+| [cut](cut.md) | How do a backup and snapshots get one moment across volumes, with no clock? |
+| [recovering-a-survivors-log](recovering-a-survivors-log.md) | How does a new founding get all that its one survivor holds? |
+| [restores-that-ask](restores-that-ask.md) | Which volume is which after a loss, and what becomes of quotas, schedules and groups? |
 | [server-storage](server-storage.md) | Where does content live, and how is it collected and backed up? |
 | [snapshots](snapshots.md) | How does a snapshot come to cost nothing, and a clone need no rules of its own? |
 | [small-writes](small-writes.md) | How does a write of 100 bytes come to cost under 500 on disk? |

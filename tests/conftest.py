@@ -84,7 +84,7 @@ def pytest_itemcollected(item):
 
 
 def pytest_collection_modifyitems(items):
-    """A test that is marked as in @pytest.mark.known_bug("order8") shows one of the README's known issues, and must fail.
+    """A test that is marked as in @pytest.mark.known_bug("order8") shows one of the known issues, and must fail.
 
     `controls` names the cases, by their ids, that pass in spite of the bug. With `race=True` the others may pass by chance."""
     for item in items:

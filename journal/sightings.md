@@ -1,0 +1,30 @@
+# Seen once, or suspected
+
+None of these has a test. The bugs that we can show are in [the known issues](../docs/use/known-issues.md), and the entries of [bugs/](bugs) name smaller remainders of each fix.
+
+- When a job rejoins a new daemon, the search for its lost locks may miss a holder that forks and ends 32 times during it. That takes a background process that has locked an inherited file and sent nothing since. In ten tries such a holder was fenced each time.
+- If a very large process that has outlived its `ahead run` is killed, and is rolled back or loses its daemon before its last writes are saved, its whole job may end. That is from reading the code. Two tries did not show it.
+- An outsider's signal to a process group can miss a child that is being made at that instant by `vfork`, or by a program that has had threads, as it does anywhere under bash or Perl.
+- A `chmod` of a restored folder, made before the restore has given a surviving volume below it its name back, holds in that volume only from then on. That is from reading the code.
+- A client's daemon looks for inotify watches among all its user's open files, without a pause. With millions open that takes a core for long, and a new watch on `.` or on the mount's root can stay silent for thirty times as long.
+- Once, a `splice` waited 15 s after a process that shared its file was killed in a long write.
+- `simulate-job` runs out of time in its search for an order that explains seeds 42066302 and 460022203. The first run looks legal, but neither is proved so.
+- Once in 566 comparisons under faults and `--chaos`, a job was granted a shared byte-range lock that local disk refused. The cause is not known.
+- Once, a process that had guessed right was rolled back while volumes moved and daemons were paused. It may be a further case of the needless rollbacks above.
+- On the plain mount, a `stat` that has just found a file's size changed may stand still inside the kernel. Stores to a mapping of what is added meanwhile may then be lost, if the file was not yet open for reading and writing,
+  or an `ftruncate` adds it while the `stat` waits for the last page, or a write does before Linux 6.6. That is suspected from reading the kernel. Fifteen tries with a starved `stat` lost nothing, but none is known to have met the window.
+- Once, on Linux 6.1 under emulation, a job read an old byte through its mapping of a file in `$TMPDIR`, after an outsider had written there.
+- Once, at a load of 300, a group that had been paused was not healthy again within 150 s.
+- On a full disk, `rm` and `chmod` under a snapshot still take room. A stalled backup keeps dead content without limit, and a disk that another program has filled to the last byte stops a server from starting.
+- Three `SIGTERM`s can take 3 s to end a job if its outage has only just begun.
+- Once, at a load of about 200, a test found that a thread's `stat` behind a cut link had not relied on the stale value. It passed in 174 further runs.
+- Once, at a load of about 170, a test's second server was gone before the first had rejoined with an empty disk. It logged no reason. Once a lab was found down just after its start.
+- Once, two of 80 pasted lines went missing in `ahead shell`. It did not recur in over 600 further runs.
+- SQLite on the plain mount can call a sound database malformed when it gets `EIO` after the loss of its lock.
+- The check of histories twice hung in its trial of handed-over files, during upgrades on overloaded cores.
+- On a shared host, some older kernels may drop a name that the servers refuse to somebody whom the kernel has let pass, such as root. Another user's `getcwd` there then fails for a moment, and what is mounted on it goes. That is from reading the kernel.
+- If a job's supervisor is killed outright before it has heard that its lock was lost, its stores to a mapping may be saved on top of the next holder's. That is from reading the code.
+- While a process that a rollback found stuck on a mount is still stuck, a signal to its old pid loses its sender, a second of the same number merges with it, and a real-time one waits for the mount.
+  It loses that pid if it shares writable memory within the job, as does a process that a debugger has attached to. That is from reading the code.
+- Two real-time signals may merge in a rollback, if a process's very first burst mixes signals for it with signals for its group. One of number 63 for the group may be lost in that rollback. That is from reading the code.
+- Once, at a load of about 300, a new daemon had not mounted 40 s after it had cleared a dead mount.
