@@ -63,17 +63,22 @@ def test_an_open_file_that_a_colleague_has_removed_cannot_be_linked(lab, where):
 REPLACER = """import os, time
 while not os.path.exists("done"):
     open("next", "w").close(), os.rename("next", "offer"), time.sleep(0.002)"""
-LINKER = """import os
+LINKER = """import os, sys
+try: os.link("offer", "first")
+except FileNotFoundError: assert sys.argv[1] == "later"
 for number in range(20): os.link("offer", f"taken{number}")"""
 
 
 @pytest.mark.parametrize("way", ["plain", "run"])
-def test_a_name_that_keeps_getting_a_new_file_can_always_be_linked(lab, way):
-    """P1. The file that a look-up has found has always gone by the time that the link arrives."""
+@pytest.mark.parametrize("which", [pytest.param("every", marks=pytest.mark.known_bug("link2", race=True)), "later"])
+def test_a_name_that_keeps_getting_a_new_file_can_always_be_linked(lab, way, which):
+    """P1. The file that a look-up has found has always gone by the time that the link arrives.
+
+    A client's first such link can get ENOENT, from its look-up: the kernel sends no LINK."""
     near, far = lab.client("near"), lab.client("far", "20ms")
     (near.mount / "offer").touch()
     replacer = near.start_plain(f"{PYTHON} -c {shlex.quote(REPLACER)}")
-    getattr(far, way)(f"{PYTHON} -c {shlex.quote(LINKER)}")
+    getattr(far, way)(f"{PYTHON} -c {shlex.quote(LINKER)} {which}")
     (near.mount / "done").touch(), replacer.finish()
     assert len(list(near.mount.glob("taken*"))) == 20
 
