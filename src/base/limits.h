@@ -58,8 +58,6 @@ inline constexpr uint64_t kMinCacheBytes = 4 * kMiB;
 inline constexpr size_t kMaxUnsavedMountBytes = 64 * kMiB;  // writers wait above this
 // But each volume may have this much unsaved, and so may the file of a write() that has begun.
 inline constexpr size_t kMaxUnsavedBytesOverBudget = 8 * kMiB;
-// Of one user of a shared host: see client/fuse/user_pages.h.
-inline constexpr size_t kCopiedPageBytesOfUser = 32 * kMiB;
 inline constexpr int kOpenFileRefreshSeconds = 1;  // a file in use is checked at least this often
 // Of one volume: see client/fuse/volume_watches.h. More news than that counts as a gap.
 inline constexpr size_t kWatchedInodesPerSecond = 200, kMaxNewsForWatchers = 100'000;
