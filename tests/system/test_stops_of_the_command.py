@@ -96,6 +96,14 @@ def test_its_parent_hears_which_signal_has_stopped_the_command(lab, launcher, nu
         job.send_signal(signal.SIGCONT), assert_echo(job)
 
 
+def test_ahead_run_ends_with_a_job_that_loses_its_lock_while_its_command_is_stopped(lab):
+    """P186. Whoever has stopped the command knows only that pid, and will not continue `ahead run`."""
+    with echoing(lab, [AHEAD, "run", "--"], "exec 3>file; flock 3") as (job, command):
+        os.kill(command, signal.SIGSTOP), await_stop(job)
+        lab.command("daemon", "office", "kill")
+        assert job.wait(60) == 125
+
+
 @pytest.mark.parametrize("send", [os.killpg, os.kill], ids=["group", "alone"])
 @IN_A_GROUP
 def test_a_stop_signal_straight_after_bg_stops_nothing_if_the_command_ignores_it(lab, launcher, send):

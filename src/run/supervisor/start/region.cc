@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "base/durable.h"
+#include "run/supervisor/start/command_stop.h"
 #include "run/supervisor/start/dead_holder.h"
 #include "run/supervisor/start/notice.h"
 #include "run/supervisor/stops.h"
@@ -184,6 +185,7 @@ void abandon_job(const std::string& why, int status) {
   restore_terminal(::getpid());  // first, or the message would go with an editor's screen
   tell_user_in_passing(why + ". The job has been ended; what it had not shown may not be saved.");
   kill_descendants();
+  command_stop().note_running();  // `ahead run` may have stopped with the command
   end_supervisor(status);
 }
 
