@@ -1,5 +1,6 @@
 """P186, P187: the calls that a job leaves to the mount outlast a restart and an outage, unless a change is in doubt."""
 import pytest
+from harness import eventually
 from harness.stale import await_rest
 from restart_rig import IN_DOUBT, start_inheriting
 
@@ -44,3 +45,17 @@ def test_a_call_that_is_on_its_way_is_repeated_or_ends_its_job(lab, call, fault)
 def test_a_change_waits_while_there_is_no_daemon(lab, call):
     office, job = start(lab, call, "restart")
     office.daemon("kill"), job.tell(), await_rest(job), office.daemon("start"), job.finish()
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_change_waits_for_a_group_that_went_down_while_nothing_needed_it(lab):
+    lab.volume("create", "tools", group=2)
+    office = lab.client("office", settings=['patience = "1s"'])
+    job = start_inheriting(lab, office, "pause(), os.fchmod(3, 0o600)", "3>tools/log")
+    lab.server(2, "kill"), eventually(lambda: "no answer from the servers" in lab.logs()["office"])
+    await_rest(job), job.tell(), await_rest(job)
+    for _ in range(3):
+        with pytest.raises(OSError, match="Input/output"):  # after `patience`
+            (office.mount / "tools/refused").mkdir()
+    lab.server(2, "start"), job.finish()
+    assert (office.mount / "tools/log").stat().st_mode & 0o777 == 0o600
