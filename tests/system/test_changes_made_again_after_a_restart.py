@@ -118,12 +118,16 @@ def test_an_attribute_of_an_inherited_file_is_set_once(lab):
 
 
 @pytest.mark.parametrize("ending", ["stop", "kill"])
-@pytest.mark.parametrize("redirection", ["3<>data", "3>data"], ids=["in place", "new"])
-def test_a_long_write_goes_on_from_its_middle_only_after_an_orderly_stop(lab, redirection, ending):
-    """As `dd conv=notrunc` and `tar c >archive` write."""
+@pytest.mark.parametrize("call, redirection", [
+    pytest.param("write(3, content)", "3<>data", id="in place"),
+    pytest.param("write(3, content)", "3>data", id="new"),
+    pytest.param("pwrite(3, content, 0)", "3<>data", id="pwrite"),
+    pytest.param("pwritev(3, [content[:5], content[5:]], 0)", "3<>data", id="pwritev")])
+def test_a_long_write_goes_on_from_its_middle_only_after_an_orderly_stop(lab, call, redirection, ending):
+    """As `dd conv=notrunc` and `tar c >archive` write. Many programs take a short count for a full disk."""
     content, source = os.urandom(12 << 20), lab.scratch / "source"
     source.write_bytes(content)
-    office, data, job = start_before(lab, f"content = open('{source}', 'rb').read()", "print(os.write(3, content))", redirection,
+    office, data, job = start_before(lab, f"content = open('{source}', 'rb').read()", f"print(os.{call})", redirection,
                                      b"o" * len(content))
 
     def has_begun():
@@ -137,6 +141,20 @@ def test_a_long_write_goes_on_from_its_middle_only_after_an_orderly_stop(lab, re
         assert_ended_for(job.finish(None), IN_DOUBT)
     else:
         assert int(job.finish().output) == len(content) and data.read_bytes() == content
+
+
+@pytest.mark.parametrize("call", ["write(file, content)", "pwrite(file, content, 0)"], ids=["write", "pwrite"])
+def test_a_stop_does_not_cut_short_a_long_write_to_a_mapped_file(lab, call):
+    """It is longer than the mount takes at once. That part is in doubt if the stop cannot save it in its 5 s."""
+    content, source = os.urandom(80 << 20), lab.scratch / "source"
+    source.write_bytes(content)
+    prelude = f"{MAPPED_TO_READ}; content = open('{source}', 'rb').read()"
+    office, data, job = start_before(lab, prelude, f"print(os.{call})", "")
+    office.link("--mbit", "20"), job.tell(), eventually(lambda: office.wire_bytes()[0] > 1 << 20)
+    office.link("--mbit", "200"), office.daemon("stop"), office.link("--mbit", "1000"), office.daemon("start")
+    if job.finish(None).status:
+        return assert_ended_for(job, IN_DOUBT)
+    assert int(job.output) == len(content) and data.read_bytes() == content
 
 
 @pytest.mark.parametrize("prelude, redirection", [

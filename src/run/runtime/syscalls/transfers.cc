@@ -28,6 +28,14 @@ Remainder remainder_of(const SyscallArgs& call, iovec& single) {
     case SYS_writev:
       return {syscall_args(SYS_write, a[0]),
               {static_cast<iovec*>(single.iov_base), single.iov_len}};
+    case SYS_pwrite64:
+      return {syscall_args(SYS_pwrite64, a[0], 0, 0, a[3]), {&single, 1}};
+    case SYS_pwritev2:
+      if (a[5] != 0) return {};  // the rest would lack its flags
+      [[fallthrough]];
+    case SYS_pwritev:
+      return {syscall_args(a[3] == -1 ? SYS_write : SYS_pwrite64, a[0], 0, 0, a[3]),
+              {static_cast<iovec*>(single.iov_base), single.iov_len}};
     case SYS_sendto:
       return {syscall_args(SYS_sendto, a[0], 0, 0, a[3] & ~MSG_FASTOPEN), {&single, 1}};
     case SYS_sendmsg:
@@ -149,6 +157,8 @@ long finish_transfer(const SyscallArgs& call, size_t done) {
       if (thread().interrupted) return static_cast<long>(done);
       rest.call.arguments[1] = as_word(part.iov_base) + static_cast<long>(done - start);
       rest.call.arguments[2] = static_cast<long>(end - done);
+      if (rest.call.number == SYS_pwrite64)
+        rest.call.arguments[3] = call.arguments[3] + static_cast<long>(done);
       rest.call.arguments[0] = follow_descriptor(static_cast<int>(rest.call.arguments[0]));
       const long moved = dispatch_once(rest.call);
       if (moved == kRestart) continue;
