@@ -121,3 +121,42 @@ def test_lmdb_keeps_every_commit_as_it_passes_to_another_machine(lab, how, end):
     else:
         office.daemon("kill"), first.kill()
     assert second.finish(timeout=120).output == "3\n"
+
+
+@needs_lmdb
+@each_way
+def test_lmdb_keeps_a_database_to_the_machine_that_has_waited_for_it(lab, how):
+    """P44. That opener locks before it maps the lock file, and a writer never locks again."""
+    office, centre = lab.client("office"), lab.client("centre")
+    first, second = start_paused(office, how, FIRST), start_paused(centre, how, SECOND + "\npause()")
+    second.tell(), first.tell()
+    assert first.read_line() == "ready\n", first.errors
+    finish(first)
+    assert second.read_line() == "3\n", second.errors
+    joiner = start(office, "start_plain", 'fcntl.lockf(os.open("lock.mdb", os.O_RDWR), fcntl.LOCK_SH | fcntl.LOCK_NB, 1)')
+    assert "BlockingIOError" in joiner.finish(1).errors
+    finish(second)
+
+
+@needs_lmdb
+def test_lmdb_keeps_every_commit_of_machines_that_take_turns(lab):
+    """P44."""
+    clients = [lab.client(name, "2ms") for name in ("office", "centre", "home")]
+    writer = LMDB + """pause()
+for turn in range(3):
+    assert not connect()
+    for key in range(5): put(f"{os.getpid()} {turn} {key}".encode())
+    lmdb.mdb_env_close(env)"""
+    writers = [start_paused(client, how, writer) for client in clients for how in ("start", "start_plain")]
+    for one in writers:
+        one.tell()
+    for one in writers:
+        one.finish(timeout=100)
+    assert start(clients[0], "start_plain", LMDB + "connect(), print(count())").finish().output == "90\n"
+
+
+@each_way
+def test_machines_share_a_lock_on_the_first_byte_of_a_file_that_is_not_lmdbs(lab, how):
+    sharer = 'fcntl.lockf(os.open("lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_SH, 1), pause()'
+    for holder in [start_paused(lab.client(name), how, sharer) for name in ("office", "centre")]:
+        finish(holder)

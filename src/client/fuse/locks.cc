@@ -6,6 +6,7 @@
 #include "client/fuse/system_call.h"
 #include "client/fuse/workers.h"
 #include "wire/protocol/by_inode.h"
+#include "wire/protocol/lmdb_locks.h"
 #include "wire/protocol/silent_keeper.h"
 
 namespace ahead::client::mount {
@@ -198,13 +199,14 @@ Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, s
   AHEAD_TRY(handle);
   Mutation lock = lock_request(node, range_owner(request, **handle, *file), *range);
   const bool partial = lock.offset != 0 || lock.length != 0;
-  const bool is_mapped =
-      partial && (*handle)->writes && maps_for_writing(request.thread, uint64_t(lock.ino));
-  if (is_mapped) {
-    lock.flags = Mutation::kMapped;
+  if (waits) lock.flags |= Mutation::kWaits;
+  const bool will_map =
+      may_join_lmdb(lock) && may_name_lmdbs_lock_file((*handle)->inode->place().name);
+  if (partial && (*handle)->writes &&
+      (will_map || maps_for_writing(request.thread, uint64_t(lock.ino)))) {
+    lock.flags |= Mutation::kMapped;
     (*handle)->inode->locked_while_mapped = true;
   }
-  if (waits) lock.flags |= Mutation::kWaits;
   if (lock.mode != F_UNLCK) lock.flags |= kAsksAgainForKeeper;
   AHEAD_TRY(take(request, *file, lock, waits));
   if (lock.mode == F_UNLCK) return {};

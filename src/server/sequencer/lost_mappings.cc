@@ -1,6 +1,7 @@
 #include "server/sequencer/lost_mappings.h"
 
 #include "server/sequencer/mapped_locks.h"
+#include "wire/protocol/lmdb_locks.h"
 
 namespace ahead::server {
 namespace {
@@ -25,7 +26,8 @@ bool LostMappings::refuses(const Mutation& request, const Lock& wanted, const Lo
   // That mark is an earlier sequencer's.
   if (row.has_lost_mapping && !refused_until_.contains(request.ino)) begin_refusing(request.ino);
   return row.locks.empty() && request.has(Mutation::kWaits) && !wanted.exclusive &&
-         !is_marked(wanted) && is_on_part(wanted) && refused_until_.contains(request.ino);
+         (!is_marked(wanted) || may_join_lmdb(request)) && is_on_part(wanted) &&
+         refused_until_.contains(request.ino);
 }
 
 void LostMappings::tick(Time now) {

@@ -13,6 +13,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/facts.h"
+#include "run/runtime/vfs/file_names.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
@@ -20,6 +21,7 @@
 #include "run/runtime/vfs/path.h"
 #include "wire/local/folder_claims.h"
 #include "wire/protocol/by_inode.h"
+#include "wire/protocol/lmdb_locks.h"
 #include "wire/protocol/silent_keeper.h"
 
 namespace ahead::run {
@@ -162,6 +164,13 @@ long take(int fd, const Mutation& lock, bool by_process, bool waits) {
                                : lock_local(fd, lock, by_process, waits);
   if (result == 0 && lock.mode != F_UNLCK) note_lock_taken(on_share);
   return result;
+}
+
+[[gnu::noinline]] long mark_if_lmdbs(const Descriptor& file, Mutation& lock) {
+  Path path;
+  const long named = path_of(SharedFile::of(file), path);
+  if (named == 0 && may_name_lmdbs_lock_file(path.text())) lock.flags |= Mutation::kMapped;
+  return named == kRestart ? named : 0;
 }
 
 // The process that one of the job's lock owners is, or -1 if it is an open file.
@@ -380,12 +389,13 @@ long lock_range_of_file(int fd, int command, struct flock* range) {
   const bool mapped =
       on_share && is_mapped_for_writing(ino_on_share(file)) && (start != 0 || range->l_len != 0);
   const bool waits = command == F_SETLKW || command == F_OFD_SETLKW;
-  const Mutation lock{
-      .verb = Verb::lock,
-      .flags = (mapped ? Mutation::kMapped : 0u) | (waits ? Mutation::kWaits : 0u),
-      .mode = static_cast<uint32_t>(type),
-      .offset = static_cast<uint64_t>(start),
-      .length = static_cast<uint64_t>(length - 1 == INT64_MAX - start ? 0 : length)};
+  Mutation lock{.verb = Verb::lock,
+                .flags = (mapped ? Mutation::kMapped : 0u) | (waits ? Mutation::kWaits : 0u),
+                .mode = static_cast<uint32_t>(type),
+                .offset = static_cast<uint64_t>(start),
+                .length = static_cast<uint64_t>(length - 1 == INT64_MAX - start ? 0 : length)};
+  if (on_share && !mapped && file.may_write() && may_join_lmdb(lock))
+    AHEAD_PASS(mark_if_lmdbs(file, lock));
   if (tests)
     return on_share ? test(file, lock, by_process, *range)
                     : test_local(fd, lock, by_process, *range);
