@@ -17,6 +17,7 @@ The count is never reset. It counts only as far as the usage is still above the 
 and waits for each write once a verdict has told it that there is no room. So the bound is what sixteen mounts can have on their way. The writes that a new daemon sends from its spool have returned too, and may overdraw as well.
 
 Stores to a mapping do not. `msync` can report their refusal, and a mapping of a sparse file could otherwise take the whole overdraft in the ordinary way of things.
+At first a refused page took with it the returned writes that had been sent behind it, since the servers skip those. They are now sent again.
 
 **Cost.** A modified client can pass each quota by 1 GiB. A removed file is held against the overdraft whole, as it is against the room, so a write to one of over 1 GiB is still refused late.
 Four tests had used a new quota to lose a returned write. Three now use such a removed file, and one looks at the original while the archive's servers are paused.

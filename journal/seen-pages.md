@@ -14,7 +14,7 @@ Closes keep4.
 | The servers compare the bytes | Would need no second try, and could cover every file. But the sequencer judges a batch before it has any content. Not built |
 
 A refuted batch is looked at by a thread, as a possible append already was. Pages that clash are set aside and count as a loss, and the batch's other writes are sent again.
-A comparison cannot miss a change: if a colleague has put the same bytes back, there is nothing to overwrite. The hash is forgotten when this mount's own write changes a part of the page, or that would no longer hold.
+A comparison cannot miss a change: if a colleague has put the same bytes back, there is nothing to overwrite. The hash is forgotten when this mount's own write changes a part of the page, or that would no longer hold, [unless the page was filled with that write](bugs/a-page-was-refused-for-its-own-machines-write.md).
 
 **Only files of which this machine has locked a part.** Farm jobs that fill their own slices of one mapping change the file all the time, and would refute each other's guesses for ever. For the same reason a page is given up after 32 tries.
 A job's locks do not pass through the mount, so the daemon notes their files as the job's batches go by. Counting any lock of the writer's would have needed no such table, but would have taken in a farm job that had once called `flock`.

@@ -5,7 +5,8 @@ Bug: rest2
 **What is wrong.** On the plain mount, a write that has returned is refused if the servers' disks have filled and their reserve cannot take it, or if it would [overdraw a quota](../overdrafts.md) by more than 1 GiB.
 `close` and `fsync` report that, the bytes are set aside, and the file replaces no other by `rename`. But a shell ignores the error of `close`, and goes on.
 
-**The way round.** Run the script under `ahead run`, where the write itself fails. Or open the file with `O_DSYNC`, or put `sync FILE &&` before whatever relies on it.
+**The way round.** Run the script under `ahead run`, where the write itself fails. Or open the file with `O_DSYNC`, or write it through a program that checks `close`, as in `| cat >FILE &&`.
+A later `sync FILE` succeeds, since `close` has reported the loss.
 
 **Proof.** Take two runs that are the same at the client until `write` returns. In one of them another program has filled the servers' disks, a moment before or a moment after. Nothing that the servers have promised can prevent that:
 room that they have set aside on a disk is finite, and a client cannot know that it is still there without asking. The client cannot tell the runs apart, so a write that returns without a round trip returns in both.

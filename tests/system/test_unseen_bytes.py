@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from harness import ahead, eventually
+from harness.lab import KERNEL
 from pages_rig import each_way, finish, pretend_old_kernel, set_aside, start, start_paused
 
 HOLDER = """file = os.open("table", os.O_RDWR)
@@ -42,6 +43,46 @@ def test_a_page_that_would_undo_a_colleagues_record_is_refused_and_set_aside(lab
 def test_a_page_is_saved_though_a_colleague_has_changed_other_bytes(lab, how, size, offset):
     told, saved, aside = store_beside(lab, how, size, offset)
     assert (told, saved[:8], saved[offset:offset + 4], aside) == ("saved\n", b"AAAA----", b"BBBB", b"")
+
+
+def write_and_store_beside(lab, writes, offset, outcome):
+    """The first write leaves at once, and the others wait behind it with the page."""
+    office, centre = lab.client("office", settings=["syncfs_may_miss_writes = true"]), lab.client("centre")
+    centre.plain("printf %8192s . >table")
+    holder = start_paused(office, "start_plain", f"""file = os.open("table", os.O_RDWR)
+fcntl.lockf(file, fcntl.LOCK_EX, 4, 0)
+pages = mmap.mmap(file, 0)
+pages[0], pause()
+for at in range({writes}): os.pwrite(file, b"w", 100 + 2 * at)
+pages[:4] = b"AAAA"
+pause()
+try: os.fsync(file), print("saved")
+except OSError as error: print(os.strerror(error.errno))""")
+    office.link("--cut"), holder.tell()
+    assert holder.read_line() == "ready\n", holder.errors
+    centre.plain(f"printf BBBB | dd of=table bs=1 seek={offset} conv=notrunc")
+    holder.tell()
+    eventually(lambda: Path(f"/proc/{holder.process.pid}/syscall").read_text().startswith("74 "))  # fsync
+    office.link("--heal")
+    assert holder.finish(None).output == outcome + "\n"
+    saved = (centre.mount / "table").read_bytes()
+    assert (saved[:4] == b"AAAA", saved[offset:offset + 4], saved.count(b"w")) == (outcome == "saved", b"BBBB", writes)
+
+
+@pytest.mark.skipif(KERNEL < (6, 6), reason="a write goes through the kernel's page")
+@pytest.mark.parametrize("offset, outcome", [(4096, "saved"), (4, "Input/output error")], ids=["next page", "same page"])
+@pytest.mark.parametrize("writes", [1, 3])
+def test_a_page_that_was_read_with_unsaved_writes_is_refused_only_for_a_colleagues_bytes(lab, writes, offset, outcome):
+    """P44."""
+    write_and_store_beside(lab, writes, offset, outcome)
+
+
+@pytest.mark.known_bug("pages1", controls=["control"])
+@pytest.mark.parametrize("writes", [1, 0], ids=["written", "control"])
+def test_an_old_kernels_page_that_was_written_to_is_saved_though_a_colleague_has_changed_another(lab, writes):
+    """P44."""
+    pretend_old_kernel(lab)
+    write_and_store_beside(lab, writes, 4096, "saved")
 
 
 @each_way

@@ -3,6 +3,7 @@ import subprocess
 
 import pytest
 from harness import ahead, eventually
+from pages_rig import start_paused
 from test_ended_jobs import has_no_batches
 from test_found_by_history import ASK, ask
 
@@ -33,6 +34,25 @@ def test_a_write_that_has_returned_is_saved_beyond_a_new_quota_and_the_next_is_r
     ann.link("--heal"), script.finish()
     assert ann.plain("printf %999s x >>draft || echo refused").output == "refused\n"
     assert lab.client("bob").plain("cat draft").output == "precious" * 100
+
+
+def test_a_write_that_has_returned_is_saved_behind_a_page_that_a_new_quota_refuses(lab):
+    """P82. It is large enough to be sent before the page has been judged."""
+    ann = lab.client("ann", settings=["syncfs_may_miss_writes = true"])
+    ann.plain("truncate -s 1M table")
+    program = start_paused(ann, "start_plain", """import ctypes
+file, log = os.open("table", os.O_RDWR), os.open("table", os.O_WRONLY | os.O_APPEND)
+pages = mmap.mmap(file, 0)
+pages[0], pause()
+pages[0] = 1
+ctypes.CDLL(None).sync_file_range(file, ctypes.c_long(0), ctypes.c_long(0), 2), pause()
+os.write(log, b"precious" * 500000), pause(), pages.flush()""")
+    ann.link("--cut"), ahead(f"quota set {lab.folder} / 1KiB"), program.tell(), program.read_line()
+    eventually(lambda: not has_no_batches(ann)), program.tell()
+    assert program.read_line() == "ready\n", program.errors
+    ann.link("--heal"), program.tell()
+    assert "quota" in program.finish(1).errors
+    assert lab.client("bob").plain("grep -ao precious table | wc -l", status=None).output == "500000\n"
 
 
 def test_a_waiting_write_whose_caller_is_killed_in_an_outage_lands_on_no_later_save(lab):

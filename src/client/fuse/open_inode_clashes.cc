@@ -100,6 +100,8 @@ void OpenInode::look_under_pages() {
     for (Write& write : parcel.writes) {
       if (is_pages(write)) all.emplace_back(&parcel, &write);
     }
+    // Later pages may have been filled with such a write. Their own guess will bring them here.
+    if (!std::ranges::all_of(parcel.writes, is_pages)) break;
   }
   for (const auto& [parcel, write] : all) {
     bool clashes = gives_up;

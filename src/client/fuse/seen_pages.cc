@@ -34,14 +34,18 @@ void SeenPages::remember(uint64_t number, const Page& page) {
   pages_[number] = page;
 }
 
-void SeenPages::note_filled(uint64_t offset, size_t size, std::string_view bytes, Version version) {
+void SeenPages::note_filled(uint64_t offset, size_t size, std::string_view bytes, Version version,
+                            uint64_t with_write) {
   const std::lock_guard lock(mutex_);
-  for (size_t at = 0; at < size; at += kPage)
-    remember((offset + at) / kPage, page_of(page_in(bytes, at), version));
+  for (size_t at = 0; at < size; at += kPage) {
+    Page page = page_of(page_in(bytes, at), version);
+    page.last_write = with_write;
+    remember((offset + at) / kPage, page);
+  }
 }
 
-void SeenPages::note_saved(uint64_t offset, std::string_view bytes, bool is_paged,
-                           Version version) {
+void SeenPages::note_saved(uint64_t offset, std::string_view bytes, bool is_paged, Version version,
+                           uint64_t write) {
   const std::lock_guard lock(mutex_);
   if (pages_.empty() && !is_locked_in_part) return;
   const uint64_t end = offset + bytes.size();
@@ -54,7 +58,7 @@ void SeenPages::note_saved(uint64_t offset, std::string_view bytes, bool is_page
       const bool is_whole = at + kPage <= end;
       remember(at / kPage,
                page_of(page_in(bytes, at - offset), is_whole ? version : seen_by(at / kPage)));
-    } else if (known != pages_.end()) {
+    } else if (known != pages_.end() && known->second.last_write < write) {
       known->second.length.reset();
     }
   }

@@ -22,11 +22,14 @@ class SeenPages {
  public:
   // The file has been opened, and the kernel keeps no page from before that version.
   void begin(Version version);
-  // Before the answer to a READ for `size` bytes. `bytes` are from that version or a later one.
-  void note_filled(uint64_t offset, size_t size, std::string_view bytes, Version version);
-  // The file has had that version since this mount's write was saved. `is_paged` if the kernel has
-  // those bytes in its pages.
-  void note_saved(uint64_t offset, std::string_view bytes, bool is_paged, Version version);
+  // Before the answer to a READ for `size` bytes. `bytes` are from that version or a later one, and
+  // have this mount's writes up to number `with_write`, saved or not.
+  void note_filled(uint64_t offset, size_t size, std::string_view bytes, Version version,
+                   uint64_t with_write);
+  // The file has had that version since this mount's write of that number was saved. `is_paged` if
+  // the kernel has those bytes in its pages.
+  void note_saved(uint64_t offset, std::string_view bytes, bool is_paged, Version version,
+                  uint64_t write);
   // This mount has cut off or zeroed that range, and the kernel does so to its pages.
   void forget_bytes(uint64_t from, uint64_t to);
   // So many changes of this mount's alone have led to that version.
@@ -39,12 +42,14 @@ class SeenPages {
   bool have_seen(uint64_t offset, size_t size, std::string_view saved, Version version);
 
   std::atomic<bool> is_locked_in_part = false;  // it has been, by this machine
+  std::atomic<uint64_t> last_write = 0;         // the number of the latest that a READ would have
 
  private:
   struct Page {
     Version version = 0;
     uint64_t hash = 0;               // of the first `length` bytes, after which it had zeros
     std::optional<uint16_t> length;  // nothing if the hash is not known
+    uint64_t last_write = 0;         // that it was filled with
   };
 
   static Page page_of(std::string_view bytes, Version version);
