@@ -25,9 +25,7 @@ A job whose source is contended leaves the link to the mount.
 
 **A wrong guess.** That was not enough for a job. It found the name, its cache then heard of the removal, and it guessed the removed file's access, rightly. It now leaves that to the mount too.
 
-**Still open (link2).** Under load, a client's first link from a name that keeps being replaced gave `ENOENT` 7 times of 40, and no later one did. The kernel sent no LINK, so the look-up was wrong.
-The last release did it too, once in 15. A look-up can answer with a file that has no links, as `stat` showed 2 times of 15 in both, and the kernel then refuses by itself. But asking again for such a file
-in `Share::fresh_name` left 10 failures in 110, and was undone. The cause is not known.
+That still left [three ways to a wrong refusal](a-busy-name-had-no-links.md).
 
 **What remains.** If the daemon cannot see the call, or the source is no regular file, no name is sent. A link that races with a replacement then gives `ENOENT`, as it rarely does on Linux.
 

@@ -8,6 +8,8 @@ import time
 
 import pytest
 from harness import PYTHON, Job
+from host_rig import ALICE, Login
+from own_disks import needs_root
 
 TAKER = """import itertools, os, time
 for number in itertools.count():
@@ -61,26 +63,53 @@ def test_an_open_file_that_a_colleague_has_removed_cannot_be_linked(lab, where):
 
 
 REPLACER = """import os, time
+os.umask(0)
 while not os.path.exists("done"):
     open("next", "w").close(), os.rename("next", "offer"), time.sleep(0.002)"""
-LINKER = """import os, sys
-try: os.link("offer", "first")
-except FileNotFoundError: assert sys.argv[1] == "later"
-for number in range(20): os.link("offer", f"taken{number}")"""
+LINKER = """import os, time
+end = time.monotonic() + 2
+for number in range(10000):
+    os.link("offer", f"taken{number}")
+    if number >= 19 and time.monotonic() > end: break
+print(number + 1)"""
+COUNTER = """import os, time
+end = time.monotonic() + 2
+while time.monotonic() < end: assert os.stat("offer").st_nlink == 1"""
+ways = pytest.mark.parametrize("way", ["plain", "run", pytest.param("shared host", marks=needs_root)])
+round_trips = pytest.mark.parametrize("rtt", ["0ms", "20ms"])
+
+
+def beside_a_replacer(lab, way, rtt, program):
+    near = lab.client("near")
+    near.plain("chmod 777 .; umask 0; touch offer")
+    far = Login(lab.shared_host("far", rtt), ALICE) if way == "shared host" else lab.client("far", rtt)
+    replacer = near.start_plain(f"{PYTHON} -c {shlex.quote(REPLACER)}")
+    output = (far.run if way == "run" else far.plain)(f"{PYTHON} -c {shlex.quote(program)}").output
+    (near.mount / "done").touch(), replacer.finish()
+    return near, output
+
+
+@ways
+@round_trips
+def test_a_name_that_keeps_getting_a_new_file_can_always_be_linked(lab, way, rtt):
+    """P1. The file that a look-up has found has often gone by the time that the link arrives."""
+    near, count = beside_a_replacer(lab, way, rtt, LINKER)
+    assert len(list(near.mount.glob("taken*"))) == int(count)
+
+
+@ways
+@round_trips
+def test_a_name_that_keeps_getting_a_new_file_always_shows_a_link(lab, way, rtt):
+    beside_a_replacer(lab, way, rtt, COUNTER)
 
 
 @pytest.mark.parametrize("way", ["plain", "run"])
-@pytest.mark.parametrize("which", [pytest.param("every", marks=pytest.mark.known_bug("link2", race=True)), "later"])
-def test_a_name_that_keeps_getting_a_new_file_can_always_be_linked(lab, way, which):
-    """P1. The file that a look-up has found has always gone by the time that the link arrives.
-
-    A client's first such link can get ENOENT, from its look-up: the kernel sends no LINK."""
-    near, far = lab.client("near"), lab.client("far", "20ms")
-    (near.mount / "offer").touch()
-    replacer = near.start_plain(f"{PYTHON} -c {shlex.quote(REPLACER)}")
-    getattr(far, way)(f"{PYTHON} -c {shlex.quote(LINKER)} {which}")
-    (near.mount / "done").touch(), replacer.finish()
-    assert len(list(near.mount.glob("taken*"))) == 20
+def test_an_open_file_shows_no_links_once_it_has_lost_its_name(lab, way):
+    program = """import os
+file = os.open("offer", os.O_CREAT)
+os.stat("offer"), os.unlink("offer")
+print(os.fstat(file).st_nlink, os.stat(f"/proc/self/fd/{file}").st_nlink)"""
+    assert getattr(lab.client("near"), way)(f"{PYTHON} -c {shlex.quote(program)}").output == "0 0\n"
 
 
 @pytest.mark.lab(leases=False)

@@ -143,6 +143,18 @@ Status answer_check(Request& request, fuse_ino_t node, Walk::Stage stage) {
   return {};
 }
 
+// A colleague has removed the source of a `link` since its look-up. For an error here the kernel
+// would give EPERM, though the name may have a new file, which the servers judge and link.
+bool answer_for_removed_source(Request& request, fuse_ino_t node) {
+  const Walk& walk = request.walk();
+  if (walk.source_of(ino_of(node)).folder == Ino::none ||
+      walk.call()->paths[0].goal != Goal::link_source)
+    return false;
+  const struct stat as_found = to_stat(walk.last_file(), 0);
+  keep_from_inode(request, node);
+  return request.reply(fuse_reply_attr, &as_found, 0.0), true;
+}
+
 }  // namespace
 
 Result<bool> answer_if_check(Request& request, fuse_ino_t node) {
@@ -157,7 +169,10 @@ Result<bool> answer_if_check(Request& request, fuse_ino_t node) {
   // Before an execve the kernel asks on any mount, and must be told of a program's new size.
   if (!call || (stage != Walk::Stage::searching && (call->shows_attributes || call->runs)))
     return false;
-  AHEAD_TRY(answer_check(request, node, stage));
+  const Status answered = answer_check(request, node, stage);
+  if (!answered && answered.error().code == ESTALE && answer_for_removed_source(request, node))
+    return true;
+  AHEAD_TRY(answered);
   return true;
 }
 

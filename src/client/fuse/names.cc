@@ -274,8 +274,7 @@ Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const cha
       share.client().version_of(volume_of(file)) >= kNamedLinksVersion) {
     link.flags = kOnlyIfNamed;
     // The kernel accepts another inode in the answer, but not another type.
-    if (Inode known; share.cache().find_inode(file, known) && known.is_file())
-      link.to_folder = source.folder, link.to_name = source.name;
+    link.to_folder = source.folder, link.to_name = source.name;
   }
   AHEAD_TRY(request.change({link}));
   if (open) open->awaits_name = false;

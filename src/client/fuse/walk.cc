@@ -90,8 +90,8 @@ Error Walk::give_up_doomed() {
 // A path may also end in /proc/self/fd, or in a symlink.
 Place Walk::source_of(Ino ino) const {
   const std::optional<Place> way = open_guesses_.way_to(ino);
-  const bool is_named =
-      way && call_ && !call_->paths.empty() && last_name_of(call_->paths[0].text) == way->name;
+  const bool is_named = way && last_file_.ino == ino && call_ && !call_->paths.empty() &&
+                        last_name_of(call_->paths[0].text) == way->name;
   return is_named ? *way : Place{};
 }
 
@@ -125,6 +125,7 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   if (!again) has_moved_ = false;
   if (found && !call_ && !again) found = notice_move(before, *found);
   last_found_ = found ? *found : Inode{};
+  if (last_found_.is_file()) last_file_ = last_found_;
   if (found) open_guesses_.note_look_up({folder, name_}, found->ino);
   doomed_ = may_doom && !found && found.error().code == ESTALE;
   if (doomed_) found = Inode{};

@@ -61,8 +61,11 @@ class Walk {
   Place place_of(Ino ino) const {
     return !by_number_ && found_.ino == ino ? Place{folder_, name_} : Place{};
   }
-  // The name by which the call's first path has led to this inode, if that is known to be so.
+  // The name by which the call's first path has led to this regular file, if that is known.
   Place source_of(Ino ino) const;
+  // The latest regular file that a look-up found. The cache forgets a colleague's once it is
+  // removed.
+  const Inode& last_file() const { return last_file_; }
   // Whether another name is sure to be looked up in what the latest look-up found.
   bool passes_through() const { return goes_on(folder_, name_, found_); }
   // The kernel is about to walk the target of the symlink that was looked up last.
@@ -175,6 +178,7 @@ class Walk {
   enum class Answer : uint8_t { none, guessed, confirmed } answer_{};
   // These outlast a call, since it may not be known where one ends.
   Inode last_found_;
+  Inode last_file_;
   bool has_moved_ = false;  // `last_found_`, from the name that was looked up before
   bool met_last_victim_ = false;
   Place moved_victim_;  // for whose sake the kernel is walking again

@@ -57,6 +57,9 @@ long find_status(Target& target, unsigned wanted) {
   AHEAD_PASS(target.fd < 0 ? read_and_guess(ino, Aspect::attributes, target.inode)
                            : read_status(ino, descriptor(target.fd).validated, target.inode));
   target.status = job().settings.status_of(target.inode);
+  // It had a link when its name was looked up, which can be a round trip before its attributes are.
+  if (target.status.st_nlink == 0 && target.has_plain_name() && !target.is_folder())
+    target.status.st_nlink = 1;
   return 0;
 }
 
