@@ -127,6 +127,16 @@ def test_the_holder_of_a_folders_lock_is_fenced_by_a_restart_of_its_daemon(lab):
     assert holder.finish().output == "fenced\n"
 
 
+@pytest.mark.parametrize("before", [":", "flock 9"])
+def test_a_daemon_that_stops_frees_a_folder_that_is_only_open(lab, before):
+    """A holder may go on working for a while, so its lock lasts for `lock_lease`."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("mkdir lock")
+    office.start_plain(f"exec 9<lock; {before}; echo; read", stdin=subprocess.PIPE).read_line()
+    office.daemon("stop")
+    assert is_free(centre.plain) == (before == ":")
+
+
 @pytest.mark.parametrize("afterwards, outcome", [(":", "made"), ("flock 9", "fenced")])
 def test_a_restart_fences_a_program_that_had_a_folder_open_only_once_it_locks_that(lab, afterwards, outcome):
     """A colleague has the lock, so the daemon has been holding the kernel's."""

@@ -78,9 +78,8 @@ class FolderLocks::Folder {
   Clock::duration attend() {
     const bool is_wanted = has_waiter();
     const std::lock_guard turn(turn_);
-    if (is_wanted || is_lost()) {
-      // To strengthen a shared stand-in, the kernel would first drop it.
-      if (stand_in_kind_ != Flock::shared && stand_in_for(Flock::exclusive)) release();
+    if (is_wanted || is_ending_ || is_lost()) {
+      release_if_unused();
       return kBetweenTries;
     }
     for (auto& [user, claim] : claims_) {
@@ -91,6 +90,12 @@ class FolderLocks::Folder {
     if (!is_safe()) return kBetweenTries;
     close_stand_in();
     return kBetweenLooks;
+  }
+
+  void end() {
+    const std::lock_guard turn(turn_);
+    is_ending_ = true;
+    release_if_unused();
   }
 
   size_t users = 0;  // open handles and calls of make_lockable(), under FolderLocks::mutex_
@@ -188,6 +193,11 @@ class FolderLocks::Folder {
     for (auto& [user, claim] : claims_) release(*user, claim);
   }
 
+  // To strengthen a shared stand-in, the kernel would first drop it.
+  void release_if_unused() {
+    if (stand_in_kind_ != Flock::shared && stand_in_for(Flock::exclusive)) release();
+  }
+
   bool stand_in_for(Flock kind) {
     if (stand_in_kind_ == kind) return true;
     for (const auto& [user, claim] : claims_) {
@@ -231,6 +241,7 @@ class FolderLocks::Folder {
   std::optional<int> stand_in_;  // in its opener's table of descriptors
   SelfAccess* stand_in_opener_ = nullptr;
   Flock stand_in_kind_ = Flock::none;
+  bool is_ending_ = false;
 };
 
 FolderLocks::FolderLocks() : machine_(random_machine()) {}
@@ -284,6 +295,14 @@ void FolderLocks::note_close(const Handle& handle) {
   lock.unlock();
   closed.mapped()->note_close(handle);
   let_go(*closed.mapped(), handle.inode->ino());
+}
+
+void FolderLocks::give_up_unused_claims() {
+  std::set<std::shared_ptr<Folder>> open;
+  std::unique_lock lock(mutex_);
+  for (const auto& [handle, folder] : openings_) open.insert(folder);
+  lock.unlock();
+  for (const auto& folder : open) folder->end();
 }
 
 void FolderLocks::let_go(Folder& folder, Ino ino) {

@@ -42,6 +42,9 @@ class FolderLocks {
   Status make_lockable(Request& request, const std::shared_ptr<Handle>& handle);
   // It may wait for the servers.
   void note_close(const Handle& handle);
+  // As the daemon stops. The servers would keep each claim for `lock_lease`, though most are of
+  // folders that are merely open. It may wait for the servers, until the client has stopped.
+  void give_up_unused_claims();
 
  private:
   class Folder;
