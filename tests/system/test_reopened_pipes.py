@@ -1,8 +1,10 @@
 """Pipes that a job has opened a second time."""
 import os
 
+import pytest
 from controls import job_or_waiting
 from guess_rig import guessing_python
+from harness import BIN, PYTHON
 
 
 @job_or_waiting
@@ -33,4 +35,20 @@ pause(), os.set_blocking(file, False)
 print(select.select([file], [], [], 1)[0] == [file])"""), *flags, stdin=reader)
     assert job.read_line() == "ready\n"
     os.close(writer), os.close(reader)
+    assert job.finish().output == "True\n"
+
+
+@pytest.mark.parametrize("first", ["pass", "os.set_blocking(0, False)"], ids=["blocking", "nonblocking"])
+def test_a_reopened_fifo_that_joins_an_epoll_set_after_its_writer_has_gone_tells_of_its_end(lab, first):
+    """P1, P15. A shell opens /dev/stdin without O_CLOEXEC."""
+    fifo, program = lab.scratch / "fifo", lab.scratch / "late_loop.py"
+    os.mkfifo(fifo)
+    program.write_text(f"""import os, select
+print(flush=True), os.read(0, 1)
+{first}
+events = select.epoll()
+events.register(0, select.EPOLLIN), print(events.poll(5) == [(0, select.EPOLLHUP)])""")
+    job = lab.client("office").start_plain(f"{BIN}/ahead run -- sh -c '{PYTHON} {program} </dev/stdin' <{fifo}")
+    with open(fifo, "w"):
+        job.read_line()
     assert job.finish().output == "True\n"

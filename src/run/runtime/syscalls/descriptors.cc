@@ -2,6 +2,7 @@
 #include <linux/close_range.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
+#include <poll.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/pointers.h"
@@ -62,6 +63,11 @@ long set_flags(int fd, int flags) {
   const long now = descriptor(fd).was_reopened ? ops_of(fd).get_flags(fd) : flags;
   if (now >= 0 && (now ^ flags) & O_NONBLOCK) AHEAD_PASS(give_own_description(fd));
   return ops_of(fd).set_flags(fd, flags);
+}
+
+bool has_hung_up(int fd) {
+  pollfd end{.fd = fd};
+  return sys(SYS_poll, &end, 1, 0) > 0 && end.revents & POLLHUP;
 }
 
 // Asks whether two descriptors have one description, or whether open() created the file. The kernel
@@ -152,6 +158,11 @@ long give_own_description(int fd) {
   // A pipe whose readers have gone cannot be opened so, and no write to it blocks.
   if (fresh == -ENXIO) return descriptor(fd).was_reopened = false, 0;
   AHEAD_PASS(fresh);
+  // A FIFO that is opened after its writers have gone would never give POLLHUP.
+  if (is_pipe && has_hung_up(fd) && !has_hung_up(static_cast<int>(fresh))) {
+    retry_on_restart([&] { return sys_close(static_cast<int>(fresh)); });
+    return descriptor(fd).was_reopened = false, 0;
+  }
   const int cloexec = descriptor(fd).cloexec ? O_CLOEXEC : 0;
   const long moved =
       retry_on_restart([&] { return sys_dup3(static_cast<int>(fresh), fd, cloexec); });
