@@ -3,7 +3,7 @@ import os
 import subprocess
 
 import pytest
-from harness import BIN, local
+from harness import BIN, PYTHON, local
 
 # Without these, root is bound by a mode as any owner is.
 AS_OWNER = "setpriv --bounding-set=-dac_override,-dac_read_search" if os.geteuid() == 0 else ""
@@ -14,6 +14,8 @@ USES = {
     "reopened": "echo text | dd if=/dev/stdin iflag=nofollow,nonblock count=0 2>/dev/null; echo text | sort /dev/fd/0",
     "a parent's": "echo text | { cat /proc/$BASHPID/fd/0 </dev/null; :; }",
     "a plain program's": "echo text | strace -o /dev/null sh -c 'stat -L -c %a /dev/stdin; cat /dev/stdin'",
+    "by O_PATH": f"""echo text | {PYTHON} -c 'import os; path = os.open("/dev/stdin", os.O_PATH)
+print(os.fstat(path).st_mode, open(f"/dev/fd/{{path}}").read())'""",
     "own mode": "echo | { chmod 640 /dev/stdin; stat -L -c %a /dev/stdin; strace -o /dev/null stat -L -c %a /dev/stdin; }"}
 
 

@@ -202,6 +202,9 @@ bool is_as_good_as_new(const Target& target, int flags) {
 
 long open_on_disk(Target& target, int flags, mode_t mode) {
   if (!target.present) return create_local_file(target, flags, mode);
+  // Nothing would tell that such a descriptor leads to a sealed pipe.
+  if (flags & O_PATH && target.fd >= 0 && is_sealed_pipe(target))
+    return make_pipe_real(target.fd) ?: kRestart;
   // This brings the descriptor's own word up to date.
   if (S_ISREG(descriptor(target.fd).stream_type)) AHEAD_PASS(stream_flags(target.fd));
   if (target.fd >= 0 && is_as_good_as_new(target, flags)) {
