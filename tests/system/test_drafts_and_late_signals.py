@@ -11,7 +11,8 @@ from file_rig import script_file
 from harness import PYTHON
 from stream_rig import AHEAD, ahead_or_waiting, started, with_original
 
-CHECKS = {"cmp": "! cmp -s draft ../source", "a later log": "echo >log", "control": "true"}
+CHECKS = {"cmp": "! cmp -s draft ../source", "chmod": "chmod +x draft", "grep": "grep -q new draft",
+          "a later log": "echo >log", "many files": "for i in {1..250}; do echo >part$i; done", "control": "true"}
 LOOKS = {"shell": "stat -c %y draft; {between}; mv draft ../source; stat -c %y ../source",
          "renamer": f"""{{between}}; {PYTHON} -c 'import os; print(os.stat("draft").st_mtime_ns)
 os.rename("draft", "../source"), print(os.stat("../source").st_mtime_ns)'"""}

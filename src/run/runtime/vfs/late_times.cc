@@ -111,11 +111,11 @@ long guess_no_restamp() {
   return result;
 }
 
-// No call tells which members of a `struct stat` a program reads. These three stat their operands
-// for the type, size and identity alone, and they are how scripts put a draft in place.
+// No call tells which members of a `struct stat` a program reads. These stat their operands for
+// the type, mode, size and identity alone, and they are how scripts put a draft in place.
 bool may_use_times_shown() {
   const std::string_view name = process().name;
-  return name != "mv" && name != "ln" && name != "cmp";
+  return name != "mv" && name != "ln" && name != "cmp" && name != "chmod" && name != "grep";
 }
 
 PublishedNames names_published_by(const Mutation& mutation, const Plan& plan) {
