@@ -55,3 +55,24 @@ def test_an_inherited_folders_link_follows_its_rename(lab):
     client.plain(FILL)
     output = client.plain(f"{BIN}/ahead run -- sh -c 'mv dir old; mkdir dir; readlink /proc/self/fd/3' 3<dir").output
     assert output == f"{client.mount}/old\n"
+
+
+@pytest.mark.parametrize("opener", ["inherited", "opened"])
+def test_a_threads_folder_gives_the_same_links_as_its_process(lab, opener):
+    """P139."""
+    client = lab.client("client", "10ms")
+    client.plain(FILL)
+    script = f"""{CHANGES["renamed and replaced"]}; cd dir
+        sh -c 'exec readlink /proc/self/task/$$/fd/0 /proc/$$/task/$$/cwd'; sh -c 'exec cat /proc/self/task/$$/fd/0'
+        sh -c 'exec readlink /proc/self/task/$$/exe /proc/self/exe' | uniq | wc -l"""
+    assert job_with_input(lab, client, script, opener) == f"{client.mount}/dir/done\n{client.mount}/dir\nfirst\n1\n"
+
+
+@pytest.mark.known_bug("names1", controls=["nothing"])
+@pytest.mark.parametrize("change", ["renamed and replaced", "nothing"])
+def test_a_plain_program_is_not_given_another_files_name_for_an_inherited_one(lab, change):
+    """P1. It asks the kernel, which hears nothing of a job's renames."""
+    client = lab.client("client", "10ms")
+    client.plain(FILL)
+    script = f'{CHANGES[change]}; cat "$(strace -o /dev/null readlink /dev/fd/0)" || :'
+    assert job_with_input(lab, client, script) in ("first\n", "")

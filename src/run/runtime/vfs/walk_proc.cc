@@ -13,6 +13,10 @@ bool is_set_by_outsiders(std::string_view name) {
   return name == "net" || name == "cgroup" || name.starts_with("mount");
 }
 
+bool is_shared_by_threads(std::string_view name) {
+  return name == "fd" || name == "cwd" || name == "exe";
+}
+
 // Of a path in /proc that is not a process's.
 Zone zone_in_proc(std::string_view path) {
   for (const char* setting :
@@ -77,6 +81,8 @@ long Walk::in_own_proc(std::string_view path) {
     const Thread* named =
         find_thread(static_cast<pid_t>(parse_decimal(next_name(path)).value_or(0)));
     if (named) AHEAD_PASS(go_on({"/proc/self/task/", Decimal(named->real_tid), path}));
+    if (std::string_view inside = path; named && is_shared_by_threads(next_name(inside)))
+      return in_own_proc(rest_.substr(rest_.size() - path.size()));
   } else if (name == "root") {
     return go_on({"/.", path});
   } else if (name == "cwd" || (fd >= 0 && !path.empty())) {
