@@ -31,7 +31,9 @@ A time that moves after somebody has seen it matches no such run, and breaks pro
 
 No call says which members of the result a program reads. The old rule took any program that started after the write, and then renamed the file, for `mv`. That is wrong for a Python script that prints the time before and after.
 We considered counting no look by a program that ends without output, to cover `cmp`, but `test a -nt b` tells a time by its status alone. So the rule is a list of three names, `mv`, `ln` and `cmp`, whose use of `stat` we know.
-`mv -u` does compare times, but only a draft that was newer is renamed, and it stays newer. Every other program's look counts.
+`mv -u` does compare times, but only a draft that was newer is renamed, and it stays newer. `chmod` and `grep` were added later, for the same reason. Every other program's look counts.
+Of 18 ways to replace a source behind a cut link, 989d9ddd left a stale object in none, and the list of three in seven. The two further names end three of those, among them `chmod +x draft; mv draft file`, which makefiles use.
+The rest are `test -s`, `diff`, 300 later files, and one later file in `$TMPDIR`.
 
 **The price.** `test -s draft && mv draft file`, or a `cat` of a file that was written after the draft, leaves the draft as old as a waited run would. So do more than 256 later files. Three cases of
 `test_a_draft_that_is_checked_and_renamed_late_is_newer_than_what_was_built_meanwhile` asserted the opposite, and gave way to `test_a_draft_whose_time_was_seen_keeps_it_at_a_late_rename`.

@@ -3,6 +3,8 @@
 Bug: files4
 
 **What is wrong.** A job is shown the time of its call as a temporary file's change time. The kernel stamps the file later, when the held change is made. Once an outsider has come, the job and the outsider both see the kernel's time, so for the job it has risen once with no change.
+A `tar` in the job that is reading the file just then says "file changed as we read it", and exits with 1.
+989d9ddd went on showing the job its own time, so that `tar` succeeded, but the job and outsiders never agreed.
 Times of modification stay as they were shown.
 
 **The way round.** Run `chmod 700 $TMPDIR` at the start of the job, which opens the folder.
