@@ -137,6 +137,17 @@ def test_a_daemon_that_stops_frees_a_folder_that_is_only_open(lab, before):
     assert is_free(centre.plain) == (before == ":")
 
 
+@pytest.mark.known_bug("opener1", controls=["control"])
+@trigger("shut out")
+def test_a_folder_that_is_only_open_keeps_nobody_waiting_once_its_opener_is_shut_out(lab, case):
+    """P42. The opener's daemon may neither ask the servers for waiters nor open the folder to stand in."""
+    office, centre = lab.client("office", user=f"{ALICE}:{ALICE}"), lab.client("centre")
+    centre.plain("chmod 755 .; mkdir -m 755 lock")
+    office.start_plain("exec 9<lock; echo; read", stdin=subprocess.PIPE).read_line()
+    centre.plain(f"chmod {755 if case == 'control' else 700} lock")
+    assert centre.plain(f"flock -w {60 if case == 'control' else 8} lock echo free || :").output == "free\n"
+
+
 @pytest.mark.parametrize("afterwards, outcome", [(":", "made"), ("flock 9", "fenced")])
 def test_a_restart_fences_a_program_that_had_a_folder_open_only_once_it_locks_that(lab, afterwards, outcome):
     """A colleague has the lock, so the daemon has been holding the kernel's."""
