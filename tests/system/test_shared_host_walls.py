@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON
+from host_rig import session
 from test_job_socket import local_protocol_version
 from test_shared_host import ALICE, EVE, Login
 
@@ -105,6 +106,18 @@ def test_a_user_who_is_shut_out_saves_nothing_by_herself(lab, host):
     eve.tell("view.write(b'forged'), view.flush()\n")
     assert "OSError" in eve.finish(None).errors
     assert Login(host, ALICE).plain("cat project/notes").output == "public"
+
+
+@pytest.mark.parametrize("shutting", ["chmod 700 project", "chmod 644 project/notes"])
+def test_the_refused_stores_of_a_user_who_is_shut_out_do_not_stay_before_a_reader(host, shutting):
+    """The kernel keeps a page that could not be saved, and nobody opens the file again, which would drop it."""
+    Login(host, ALICE).plain("mkdir -m 755 project; printf public >project/notes; chmod 666 project/notes")
+    alice, eve = session(host, ALICE), session(host, EVE)
+    eve("(view := mmap.mmap(os.open('project/notes', os.O_RDWR), 0))[:]")
+    assert alice("os.pread(file := os.open('project/notes', 0), 6, 0)") == "b'public'"
+    Login(host, ALICE).plain(shutting)
+    assert eve("view.write(b'forged'), view.flush()") in ("EACCES", "ESTALE")
+    assert alice("os.pread(file, 6, 0)") == "b'public'"
 
 
 @pytest.mark.parametrize("shutting", ["chmod 700 project", "chmod 644 project/notes"])

@@ -48,6 +48,11 @@ void KernelFile::note_own_changes(size_t count, Version content) {
   if (paged_version_ == content - count) paged_version_ = content;
 }
 
+void KernelFile::note_pages_refused() {
+  const std::lock_guard lock(mutex_);
+  paged_version_ = 0;
+}
+
 bool KernelFile::may_pages_lack(Version content) {
   const std::lock_guard lock(mutex_);
   return paged_version_ && content > *paged_version_;

@@ -40,6 +40,8 @@ class KernelFile {
   void note_pages_show(Version content, bool only_first = false);
   // So many changes of this mount's keep it so, if they alone have led to that version.
   void note_own_changes(size_t count, Version content);
+  // They hold stores that have been refused, so they are to be dropped like old ones.
+  void note_pages_refused();
   // False while nobody has opened the file for reading.
   bool may_pages_lack(Version content);
 

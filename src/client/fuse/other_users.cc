@@ -110,6 +110,8 @@ uint64_t handle_to_save_pages(MountState& mount, uint64_t chosen_by_kernel) {
 }
 
 void tell_others_of_lost_pages(MountState& mount, Ino file, int error) {
+  if (const auto open = mount.kernel_files.find(file); open && open->openers().size() > 1)
+    open->note_pages_refused();
   for (MountState* user : mount.all_users()) {
     if (const auto handle = user != &mount ? storing_handle(*user, file) : nullptr)
       handle->inode->note_lost_pages(handle->id, handle->inode->losses(), error);

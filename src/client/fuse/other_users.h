@@ -29,6 +29,7 @@ bool does_anybody_run(MountState& mount, Ino file);
 // stored to it. This gives the handle to use instead, if that one's user may no longer write.
 uint64_t handle_to_save_pages(MountState& mount, uint64_t chosen_by_kernel);
 // Pages could not be saved through a handle of this user's, and any other's stores may be in them.
+// The kernel keeps such pages, and the others' next `read` must not be given them.
 void tell_others_of_lost_pages(MountState& mount, Ino file, int error);
 
 }  // namespace ahead::client::mount
