@@ -13,5 +13,6 @@
    It then also judges every file by this machine's uids and groups, which on a workstation need not be the share's. So the daemon takes the option only below a folder that is closed to others.
 
 The first two make the missing line unfixable. The third is a choice between this refusal, a leak of names, and refusals for each user whose ids differ from the share's.
+So the third is a price and no impossibility. A daemon whose ids are the share's could take `default_permissions`, at a request for each check, as [a shared host does](../one-inode-for-all.md).
 
 **Test.** `test_a_mount_that_other_users_can_reach_stays_open_to_its_user_after_newgrp`, an expected failure. No test may change `/etc/fuse.conf`, so it shows the third case.

@@ -138,3 +138,10 @@ def test_a_job_on_a_shared_host_has_a_group_that_its_login_lacks_and_the_plain_m
     store = "import mmap, os; view = mmap.mmap(os.open('project/file', os.O_RDWR), 0); view[:1] = b'P'; view.flush()"
     script = f'{PYTHON} -c "{store}"; chgrp {PROJECT} $(mktemp -p .); cd project; cat file; stat -c %a file'
     assert alice.run(script).output == "Plans\n660\n"
+
+
+@pytest.mark.known_bug("fifo6")
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+def test_a_job_on_a_shared_host_can_open_a_fifo_by_a_group_that_its_login_lacks(lab, directory):
+    directory.project("add")
+    assert Login(lab.shared_host("farm"), ALICE).run("mkfifo project/pipe; exec 3<>project/pipe", status=None).errors == ""

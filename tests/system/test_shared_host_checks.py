@@ -141,3 +141,11 @@ def test_a_user_who_is_nobody_on_the_share_can_use_what_they_have_made(lab, cent
     alice = session(bob.host, ALICE)
     alice("os.symlink('own', 'link')")
     assert [alice(use) for use in ("open('own/file')", "os.listdir('own')", "watch('own')", "watch('link')")] == ["EACCES"] * 4
+
+
+@pytest.mark.known_bug("fifo6")
+@pytest.mark.parametrize("use", ["os.mkfifo('pipe', 0o600) or os.close(os.open('pipe', os.O_RDWR))",
+                                 "(door := listen('door')) and connect('door')"], ids=["fifo", "socket"])
+def test_a_user_who_is_nobody_on_the_share_can_use_their_own_fifo_or_socket(lab, centre, use):
+    bob = session(lab.shared_host("farm", policy=f"host;users={ALICE};local-users"), BOB)
+    assert bob(use) == "None"

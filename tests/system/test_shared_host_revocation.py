@@ -116,3 +116,30 @@ def test_a_revoked_user_sees_no_store_of_anothers_while_the_host_has_yet_to_hear
     seen = eve("view[:]")
     host.link("--heal")
     assert seen != "b'secret'"
+
+
+@pytest.mark.known_bug("revoke1")
+def test_nobody_reads_a_revoked_users_store_while_the_host_has_yet_to_hear(lab, host):
+    alice, eve = session(host, ALICE), session(host, EVE)
+    eve(MAP), alice("(view := mmap.mmap(os.open('notes', 0), 0, prot=mmap.PROT_READ))[:]")
+    host.link("--cut")
+    revoke_eve(lab)
+    eve("view.write(b'forged')")
+    seen = alice("view[:]")
+    host.link("--heal")
+    assert seen == "b'public'"
+
+
+@pytest.mark.known_bug("revoke2")
+@pytest.mark.parametrize("hold, use", [
+    ("watch('.')", "os.mkdir('secret')"),
+    ("os.open('pipe', os.O_RDWR | os.O_NONBLOCK)", "os.write(os.open('pipe', os.O_WRONLY), b'secret')"),
+], ids=["watch", "fifo"])
+def test_a_revoked_user_hears_nothing_more_through_a_watch_or_a_fifo(lab, centre, host, hold, use):
+    centre.plain("mkfifo -m 666 pipe")
+    alice, eve = session(host, ALICE), session(host, EVE)
+    eve(f"(ear := {hold})")
+    revoke_eve(lab)
+    assert "Input/output error" in Login(host, EVE).plain("cat other", status=None).errors  # the host has heard
+    alice(use)
+    assert is_killed(eve) or "secret" not in eve("os.read(ear, 9999)")
