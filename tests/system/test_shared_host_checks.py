@@ -2,7 +2,7 @@
 import os
 
 import pytest
-from harness import PYTHON
+from harness import PYTHON, eventually
 from harness.access_lists import ACCESS, packed
 from harness.lab import KERNEL
 from host_rig import ALICE, BOB, EVE, TEAM, Login, session
@@ -149,3 +149,15 @@ def test_a_user_who_is_nobody_on_the_share_can_use_what_they_have_made(lab, cent
 def test_a_user_who_is_nobody_on_the_share_can_use_their_own_fifo_or_socket(lab, centre, use):
     bob = session(lab.shared_host("farm", policy=f"host;users={ALICE};local-users"), BOB)
     assert bob(use) == "None"
+
+
+def test_a_name_can_be_linked_though_another_user_has_heard_that_its_former_file_is_gone(centre, host):
+    """Alice may not list the folder, so she is not told of the new file. The kernel refuses to link one that has no links."""
+    centre.plain("mkdir -m 733 box")
+    alice, bob = session(host, ALICE), session(host, BOB)
+    alice("open('box/file', 'w').close()"), bob("(old := os.open('box/file', 0))")
+    centre.plain("umask 0; printf new >box/new; mv box/new box/file")
+    eventually(lambda: bob("os.fstat(old).st_nlink") == "0")
+    assert alice("os.link('box/file', 'link'), open('link').read()") == "(None, 'new')"
+    centre.plain("rm link box/file")
+    assert alice("os.link('box/file', 'again')") == "ENOENT"
