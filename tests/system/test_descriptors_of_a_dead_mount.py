@@ -103,3 +103,23 @@ print(count)""", redirection)
         stop.touch() if is_last else restart_daemon(office, "stop")
     count = int(job.finish().output)
     assert file.read_text().split() == [str(number) for number in range(count)]
+
+
+@pytest.mark.known_bug("fifo2", controls=["control"])
+@pytest.mark.parametrize("ending", ["stop", "control"])
+def test_an_open_fifo_of_the_share_has_a_status_after_a_restart(lab, ending):
+    office = lab.client("office")
+    program = 'os.mkfifo("fifo"); fifo = os.open("fifo", os.O_RDWR); pause(), os.fstat(fifo)'
+    job = start_ready(office, pausing_python(lab, program))
+    restart_daemon(office, ending), job.tell(), job.finish()
+
+
+@pytest.mark.known_bug("slowstop1", controls=["control"], race=True)
+@pytest.mark.parametrize("redirection", ["2>file", "2>>file"], ids=["output", "control"])
+def test_a_stop_on_a_slow_link_leaves_nothing_in_doubt(lab, redirection):
+    """The link works, but carries less than one of these writes in the 5 s that a stop waits."""
+    office = lab.client("office")
+    job = start_inheriting(lab, office, "pause()\nfor _ in range(4): os.write(2, os.urandom(1 << 20))", redirection)
+    office.link("--mbit", "1"), job.tell(), eventually(lambda: office.wire_bytes()[0] > 100_000)
+    office.daemon("stop"), office.link("--mbit", "1000"), office.daemon("start"), job.finish()
+    assert (office.mount / "file").stat().st_size == 4 << 20
