@@ -45,6 +45,17 @@ Both would have been new hangs, since `ahead run` used to stop whatever the comm
 
 A command that is in a call on the mount stops only when the call returns, as it does without `ahead`. In an outage, Ctrl-Z under `--wait` therefore gives no prompt any more. Ctrl-C does.
 
+A comparison with the release before, at a real prompt, found four more. `tests/system/test_stops_of_a_jobs_groups.py` has them.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Ctrl-Z gave no prompt in `ahead run -- timeout 100 vim \| cat` | vim reads the key and stops its own group, which is the second. `cat` ran on, so the shell kept waiting | The scout passes that `SIGTSTP` to the first group |
+| After `suspend` in `ahead run -- bash -i \| cat`, the terminal was dead | The same, and no key could reach the first group any more | `ahead run` stops the rest of its group, if the second has the terminal and no scout is listening there |
+| A job hung after a `SIGSTOP` for its group and a `SIGCONT` for its pid | The command's parent is in that group, under `--wait` and under `ssh -t`, and stayed stopped | `ahead run` continues it. The witness stays stopped, which costs 5 s once, as it did before |
+| Under `ssh -t`, a `SIGKILL` for a script's group ended a daemon that an earlier job had started in a session of its own | That job's supervisor was still in the group | It leaves when the command has ended |
+
+The scout used to join the second group only in the foreground. It now does so in the background too, and [guesses less](cannot-fix/continue2.md).
+
 ## Races that the tests found
 
 | How it showed | Cause |
@@ -52,6 +63,7 @@ A command that is in a call on the mount stops only when the call returns, as it
 | After quick stops and continuations of the group, something stayed stopped, in one run of the test | A stop signal and `SIGCONT` discard each other. We looked for one and then for the other, missed both, and passed the group's signal on a second time |
 | A last `SIGTSTP` for `ahead run` alone was lost, in 5 of 2,028 rounds | It had stopped for old news while the supervisor was passing a `SIGCONT` on, and the `SIGCONT` that woke it discarded the stop. It now waits for the supervisor. Then none of 2,177 was lost |
 | "Stopped" came again just after `fg`, once | The news of the old stop still stood when the command stopped to ask for the terminal. Then 360 runs of those tests passed |
+| A script hung after its job's command had been stopped and continued by its pid, within 2 to 32 rounds | The command exited before the reaper had heard that it ran, and the job ended before the next look. The supervisor now continues `ahead run` as it gives the status |
 | A `SIGCONT` for `ahead run` alone was lost to the `SIGTSTP` after it, in 1 of 40 runs | It saw the `SIGCONT` pending as it woke, and counted on reading it. It now owes the command that signal from the moment it wakes |
 
 A round is 1 to 8 alternating signals, up to 0.5 ms apart, on three busy cores. Sent to the group, 14,341 rounds all ended right. Sent to `ahead run` alone, the last `SIGCONT` was lost in 15 of 9,110: see [why that stays](cannot-fix/continue1.md).

@@ -6,7 +6,7 @@ Bug: novice2
 
 **The way round.** Put `time` inside the job, as in `ahead run -- time make`. Or use `--wait`.
 
-**Proof.**
+**Proof.** It shows a price, and no impossibility: step 3 is a choice.
 
 1. Linux adds a process's usage to another's only when its real parent reaps it. No call sets or transfers it, and a tracer's `wait` adds nothing.
 2. So every process between the command and `ahead run` must have ended, and been reaped, before `ahead run` ends.
@@ -15,5 +15,8 @@ Bug: novice2
    The only such ancestor of ours is `ahead run`, which must end with the command (P13).
 
 Steps 2 and 4 contradict each other. Waiting for the survivor would break P13, and hang for a server. Giving only the command a parent of its own does not help: a build's time is its compilers', and nobody knows at a fork which child will outlive the command.
+
+**The price.** Every process could have a small parent of its own, which ends with it and so passes its usage up, while a survivor's stays. That doubles a job's processes and forks, and each stop and end
+would reach the supervisor at second hand. It was not built or measured.
 
 **Test.** `test_it_does_so_if_a_process_outlives_the_command` in `tests/system/test_timing_a_job.py`.
