@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, ROOT, Job, local
+from harness.stale import await_rest
 
 PROGRAMS = Path(__file__).with_name("programs")
 CORNERS = f"{PYTHON} -u {PROGRAMS}/corners.py"
@@ -49,6 +50,23 @@ os.close(os.open("file", os.O_CREAT, 0o2755)); os.mkdir("folder"); os.symlink("x
     expected, client = local(script, lab.scratch).output, lab.client("client")
     assert client.run(script, "--chaos", "20").output == expected
     assert lab.client("other").plain("stat -c '%n %g %a' file folder link inherits/x").output == expected
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can take any group")
+@pytest.mark.lab(leases=False)
+def test_a_process_that_goes_back_to_before_its_setgid_keeps_its_limits(lab):
+    """P26. The supervisor may not read its limits, and used to give the checkpoint zeros for them."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("echo old >header"), office.run("cat header")
+    (lab.scratch / "program").write_text("""import os, resource
+print("ready", flush=True), input()
+text = open("header").read()
+os.setegid(77), input(), print(text.strip(), resource.getrlimit(resource.RLIMIT_NOFILE)[0] > 0)""")
+    job = office.start_plain(f"setpriv --bounding-set=-sys_resource {BIN}/ahead run -- {PYTHON} {lab.scratch}/program",
+                             stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), centre.plain("echo new >header"), job.tell(), await_rest(job)
+    office.link("--heal"), job.tell()
+    assert job.finish().output == "new True\n"
 
 
 def test_calls_that_cannot_apply_to_a_job_or_its_files_say_so(lab):

@@ -29,8 +29,9 @@ struct LastSettings {
 
   // 0 is the caller.
   void read_from(pid_t real_pid) {
+    has_limits = true;
     for (int which = 0; which < RLIM_NLIMITS; which++)
-      sys(SYS_prlimit64, real_pid, which, 0, &limits[which]);
+      has_limits &= sys(SYS_prlimit64, real_pid, which, 0, &limits[which]) == 0;
     sys(SYS_sched_getaffinity, real_pid, sizeof processors, &processors);
     sys(SYS_sched_getattr, real_pid, &scheduling, sizeof scheduling, 0);
   }
@@ -38,7 +39,7 @@ struct LastSettings {
   // False if the kernel refuses, as it does a higher priority or hard limit without privilege.
   bool give(int setting, pid_t real_pid) const {
     if (setting < RLIM_NLIMITS)
-      return sys(SYS_prlimit64, real_pid, setting, &limits[setting], 0) == 0;
+      return has_limits && sys(SYS_prlimit64, real_pid, setting, &limits[setting], 0) == 0;
     if (setting == kProcessors)
       return sys(SYS_sched_setaffinity, real_pid, sizeof processors, &processors) == 0;
     const uint32_t policy = scheduling.policy | (scheduling.flags & 1 ? SCHED_RESET_ON_FORK : 0);
@@ -50,6 +51,8 @@ struct LastSettings {
   }
 
   rlimit limits[RLIM_NLIMITS] = {};
+  // Without CAP_SYS_RESOURCE, prlimit refuses to read those of a process that has called setgid.
+  bool has_limits = false;
   cpu_set_t processors{};
   Scheduling scheduling{};
 };

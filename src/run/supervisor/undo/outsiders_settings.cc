@@ -32,7 +32,8 @@ void take_changes_from_relays(Process& process, pid_t real_pid) REQUIRES_JOB_LOC
     LastSettings now = relay.settings;
     now.read_from(relay.pid);
     for (int setting = 0; setting < LastSettings::kCount; setting++) {
-      if (is_same(setting, now, relay.settings)) continue;
+      const bool is_known = setting >= RLIM_NLIMITS || relay.settings.has_limits;
+      if (!is_known || is_same(setting, now, relay.settings)) continue;
       copy(setting, now, relay.settings);
       copy(setting, now, process.last_settings);
       process.own_settings.set_at[setting] = 0;
