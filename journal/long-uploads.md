@@ -16,7 +16,7 @@ the folder. So the guess is wrong. The second try waits behind the first one's b
 | Let a writer run ahead only by what the link has carried in a round trip | Not built. It would avoid the first rollback too, but every job would start slowly |
 | After the first such failure, guess neither times nor dates until the backlog has gone | Chosen |
 
-A failure counts if its batch was on its way for over 0.5 s with 256 KiB or more unconfirmed. A restamp counts at once, since it has cost a rollback already. A late date counts the second time, since the first may have been an outage, after which a new date costs nothing.
+A failure counts if its batch was on its way for over 0.5 s with 128 KiB or more sent and unconfirmed. At first we counted the journal's bytes, but those include checkpoints, so every short outage passed for a narrow link. A restamp counts at once, since it has cost a rollback already. A late date counts the second time, since the first may have been an outage, after which a new date costs nothing.
 Our first version took the moment after the rollback, when the journal is empty, for the end of the backlog. It now needs 2 s with no backlog and no batch long unanswered.
 
 One run each, at 80 ms, on a busy machine:

@@ -18,14 +18,8 @@ constexpr Time kLongestTry = 250 * kMillisecond;
 constexpr int kMostDoublings = 5;
 // Behind a backlog on a narrow link a try takes as long as its upload, so anybody's look makes it
 // late, and each new try sends all the content again. One such try may have been an outage.
-constexpr uint64_t kBacklogBytes = 256 * kKiB;
 constexpr int kLongTriesWhileLate = 2;
 constexpr Time kShortestPause = 2 * kSecond;
-
-bool has_backlog() {
-  const JobLock lock;
-  return job().journal.bytes() >= kBacklogBytes;
-}
 
 bool has_running_or_killed_processes() REQUIRES_JOB_LOCK {
   if (job().first_process && job().first_process->state == Process::State::running) return true;
@@ -184,19 +178,14 @@ void Dates::stop_dating(Time now, Time round_trip) {
   job().looks.undated_through = UINT64_MAX;
 }
 
-bool Dates::was_long_upload(Time sent_at, Time now) {
-  return now - sent_at > kLongTry && has_backlog();
-}
-
 void Dates::note_narrow_link(Time now, Time round_trip) {
   is_link_narrow_ = true;
   stop_dating(now, round_trip);
 }
 
-void Dates::cool(Time now, bool awaits_long_try) {
+void Dates::cool(Time now, bool is_behind) {
   Looks& looks = job().looks;
   if (is_link_narrow_ || long_late_tries_ > 0) {
-    const bool is_behind = awaits_long_try || has_backlog();
     if (is_behind && is_link_narrow_) paused_until_ = std::max(paused_until_, now + kShortestPause);
     if (!is_behind && now >= paused_until_) is_link_narrow_ = false, long_late_tries_ = 0;
   }
@@ -209,7 +198,7 @@ void Dates::cool(Time now, bool awaits_long_try) {
 }
 
 Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<JournalStep>& steps,
-                                 Time sent_at, Time round_trip) {
+                                 bool was_long_upload, Time round_trip) {
   for (const Conflict& conflict : verdict.conflicts) {
     if (conflict.step >= steps.size())
       abandon_job("the server objects to a step that was not sent");
@@ -220,8 +209,7 @@ Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<Journ
 
   const Time now = read_clock();
   const bool is_link_narrow = verdict.conflicts.front().error != Conflict::kTooEarly &&
-                              was_long_upload(sent_at, now) &&
-                              ++long_late_tries_ >= kLongTriesWhileLate;
+                              was_long_upload && ++long_late_tries_ >= kLongTriesWhileLate;
   is_link_narrow_ |= is_link_narrow;
   if (const auto hopeless = find_hopeless(verdict, steps, now, is_link_narrow); !hopeless.empty()) {
     {

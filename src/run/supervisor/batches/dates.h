@@ -68,16 +68,16 @@ class Dates {
   // Steps beyond this position have been followed by no look, and never will be.
   static Position last_to_need_date();
 
-  // `steps` are those of the oldest batch, as they were sent at `sent_at`.
-  Remedy find_remedy(const Verdict& verdict, const std::vector<JournalStep>& steps, Time sent_at,
-                     Time round_trip);
+  // `steps` are those of the oldest batch, as they were sent.
+  Remedy find_remedy(const Verdict& verdict, const std::vector<JournalStep>& steps,
+                     bool was_long_upload, Time round_trip);
   void note_pass() { times_late_.clear(), too_early_ = {}; }
   // Goes back to dating batches, if it is time to try again.
-  void cool(Time now, bool awaits_long_try);
+  void cool(Time now, bool is_behind);
 
+  // A long upload is a try that took this long, with this many bytes on their way.
   static constexpr Time kLongTry = 500 * kMillisecond;
-  // Whether a batch that has just failed had been on its way for long, with a backlog behind it.
-  static bool was_long_upload(Time sent_at, Time now);
+  static constexpr uint64_t kBacklogBytes = 128 * kKiB;
   // Until that backlog has gone, no date and no time of a change will be true on arrival.
   void note_narrow_link(Time now, Time round_trip) REQUIRES_JOB_LOCK;
   bool is_link_narrow() const { return is_link_narrow_; }

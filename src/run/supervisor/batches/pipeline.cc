@@ -194,7 +194,7 @@ bool Pipeline::may_overtake_temporaries(Pending& batch, const std::vector<Journa
 }
 
 void Pipeline::cool(Time now) {
-  dates_.cool(now, is_waiting_since(now - Dates::kLongTry));
+  dates_.cool(now, has_backlog() || is_waiting_since(now - Dates::kLongTry));
   if (dates_.is_link_narrow()) contention_.keep_contended(key_of_own_times(), now);
   contention_.cool(now);
   warnings_.cool(now);
@@ -425,11 +425,11 @@ void Pipeline::confirm(Pending& batch) {
 void Pipeline::undo_failed_batch(const Pending& batch) {
   const Time start = read_clock();
   const std::vector<JournalStep> steps = without_repeats(steps_in(batch.range), batch.spoiled);
-  const bool was_long_upload = Dates::was_long_upload(batch.flight.sent, start);
   const JobLock lock;
   const BatchRange unconfirmed = close_unconfirmed();
   Blame blame = find_blame(batch.verdict, steps, batch.spoiled, steps_in(unconfirmed));
-  if (was_long_upload && std::ranges::count(blame.stale_facts, key_of_own_times()) > 0) {
+  if (was_long_upload(batch, start) &&
+      std::ranges::count(blame.stale_facts, key_of_own_times()) > 0) {
     dates_.note_narrow_link(start, round_trip_);
     contention_.keep_contended(key_of_own_times(), start);
   }
@@ -451,7 +451,7 @@ void Pipeline::redate_late_batch(const Pending& batch) {
   parts_.account.late_batches++;
   Dates::Remedy remedy =
       dates_.find_remedy(batch.verdict, without_repeats(steps_in(batch.range), batch.spoiled),
-                         batch.flight.sent, round_trip_);
+                         was_long_upload(batch, start), round_trip_);
   const JobLock lock;
   const BatchRange unconfirmed = close_unconfirmed();
   // What a command has done before Ctrl-C is saved, unless it would overwrite a later change.

@@ -100,6 +100,15 @@ class Pipeline {
     Account::Flight flight;
   };
 
+  bool has_backlog() const {
+    uint64_t bytes = 0;
+    for (const Pending& batch : pending_) bytes += batch.id != 0 ? batch.flight.bytes : 0;
+    return bytes >= Dates::kBacklogBytes;
+  }
+  bool was_long_upload(const Pending& batch, Time now) const {
+    return now - batch.flight.sent > Dates::kLongTry && has_backlog();
+  }
+
   void collect(Position boundary);
   void send_ready();
   void send_marks();
