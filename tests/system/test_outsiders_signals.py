@@ -409,10 +409,15 @@ print(len(heard), sum(bool(signal.sigtimedwait([64], 5)) for _ in range(32)))"""
     assert stale.heal().output == "1 32\n"
 
 
-def test_more_held_signals_than_the_log_has_room_for_come_once_if_a_wrong_guess_unblocks_them(lab):
+BY_A_CHILD = pytest.mark.parametrize("send", ["os.kill(os.getppid(), 64)", "ctypes.CDLL(None).sigqueue(os.getppid(), 64, None)"],
+                                     ids=["kill", "sigqueue"])
+
+
+@BY_A_CHILD
+def test_more_held_signals_than_the_log_has_room_for_come_once_if_a_wrong_guess_unblocks_them(lab, send):
     stale = Stale(lab, "exec " + python(f"""import ctypes, os, signal, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [64]), signal.signal(64, lambda *_: 0)
-os.fork() or ([ctypes.CDLL(None).sigqueue(os.getppid(), 64, None) for _ in range(100)], os._exit(0))
+os.fork() or ([{send} for _ in range(100)], os._exit(0))
 os.wait(), print("ready"), input()
 if "{OLD}" in open("header").read(): signal.pthread_sigmask(signal.SIG_UNBLOCK, [64]), time.sleep(600)
 print(sum(1 for _ in iter(lambda: signal.sigtimedwait([64], 0.5), None)))"""))
@@ -421,10 +426,11 @@ print(sum(1 for _ in iter(lambda: signal.sigtimedwait([64], 0.5), None)))"""))
 
 @pytest.mark.parametrize("number", [41, 63])
 @pytest.mark.parametrize("then", ["signal.sigwait([41])", "time.sleep(600)"])
-def test_signals_that_find_the_log_full_outlast_a_rollback(lab, number, then):
+@BY_A_CHILD
+def test_signals_that_find_the_log_full_outlast_a_rollback(lab, number, then, send):
     stale = Stale(lab, "exec " + python(f"""import ctypes, os, signal, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [41, 63, 64])
-os.fork() or ([ctypes.CDLL(None).sigqueue(os.getppid(), 64, None) for _ in range(100)], os._exit(0))
+os.fork() or ([{send} for _ in range(100)], os._exit(0))
 os.wait(), open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
 if "{OLD}" in open("header").read():
     while True: {then}
