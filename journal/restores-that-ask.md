@@ -30,4 +30,14 @@ A restore also did not end beside a survivor with a third id and new times. It h
 **Order matters for settings.** A volume may be over its quota, so that is set after its files, and after the names of volumes within it. A schedule takes a snapshot at once, and `backup` refuses one that shows
 the restore's marker, so the root's comes last of all. Only what is absent is set, so a second run changes nothing.
 
+## Found afterwards, from the operator's guide
+
+| Case | What happened | Now |
+|---|---|---|
+| `chip` was renamed to `old`, and `next` to `chip`, which was then lost | `--volume chip` took that for the old name of a volume in use, filled the lost one with the retired one's files, and exited with 0 | It is no request for a copy if another of the backup's volumes has the name |
+| The backup lacks a volume that has survived, and holds one within it | A folder stood in for the survivor, and the inner volume pinned it. The survivor's files had no path, and `volume create` could give it none | The survivor gets its name first. If it is lost or down, the inner one waits for the next run |
+| The backup lacks the volume with the highest number | The next new volume got that number, which a shared host's credentials may name | The backup counts it as retired. `--volume` from an older backup still takes it |
+
+The last two lie where backups with a group down meet restores beside survivors. Each had been tested alone.
+
 **What is left.** A user who writes to the new root through a mount still bars its restore, until that is moved away.

@@ -1,5 +1,8 @@
 """A volume that is not the backup's has the number of one that is, and has been renamed."""
+import shutil
+
 import pytest
+from cluster_rig import data
 from controls import trigger
 from harness import Lab, ahead
 
@@ -37,3 +40,16 @@ def test_a_volume_is_not_filled_from_the_backup_of_another_share_that_lacks_it(l
         if case != "control":
             other.volume("rename", "pub public")
         assert "holds no volume" in ahead(f"restore {other.folder} file --volume public", lab.scratch, status=1).errors
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_lost_volume_that_had_taken_over_a_name_gets_its_own_files(lab):
+    """P83. The backup has that name for the volume that was retired, which is still in use."""
+    lab.volume("create", "chip", group=1), lab.volume("create", "next", group=2)
+    ann = lab.client("ann")
+    ann.plain("echo retired >chip/f; echo current >next/f"), ann.daemon("stop")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lab.volume("rename", "chip old"), lab.volume("rename", "next chip")
+    lab.server(2, "stop"), shutil.rmtree(data(lab, 2) / "volumes/volume-2-0"), lab.server(2, "start")
+    ahead(f"restore {lab.folder} file --volume chip", lab.scratch)
+    assert lab.client("bob").plain("cat old/f chip/f").output == "retired\ncurrent\n"

@@ -101,8 +101,11 @@ Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, Backup
 }
 
 Status note_volumes(const Arguments& arguments, const BackupSources& sources, BackupPiece& head) {
-  for (const VolumeEntry& volume : sources.lacking)
+  for (const VolumeEntry& volume : sources.lacking) {
     head.lacking.push_back({root_of(volume.id), volume.path, volume.group});
+    // A restore must give its number to no other, since a shared host's credentials may name it.
+    head.last_retired = std::max(head.last_retired, volume.id);
+  }
   if (sources.all.back().volume().id == VolumeId::root) return {};
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);

@@ -129,8 +129,10 @@ Status follow_renamings(const Arguments& arguments, BackupChain& backup,
   return {};
 }
 
-// The old path of a renamed volume that is in use asks for a copy of it there.
-Result<bool> asks_for_copy(const Arguments& arguments, const BackupVolume& volume) {
+// The old path of a renamed volume that is in use asks for a copy of it there, unless another of
+// the backup's volumes may have been given that path.
+Result<bool> asks_for_copy(const Arguments& arguments, const BackupChain& backup,
+                           const BackupVolume& volume) {
   const auto root = reach_as_administrator(arguments);
   AHEAD_TRY(root);
   const auto table = read_volume_table(arguments, **root);
@@ -138,6 +140,9 @@ Result<bool> asks_for_copy(const Arguments& arguments, const BackupVolume& volum
   const VolumeEntry* const entry = table->find(volume_of(volume.root));
   if (!entry || !entry->is_attached || entry->path == volume.path) return false;
   if (names_number(arguments, "--same", static_cast<uint32_t>(entry->id))) return false;
+  if (const auto holder = volume_at(*table, volume.path);
+      holder && std::ranges::count(backup.volumes(), root_of(holder->id), &BackupVolume::root) > 0)
+    return false;
   const auto link = reach_within_seconds(arguments, entry->id);
   if (!link) return true;
   const Inode& top = (*link)->welcome().root;
@@ -193,7 +198,7 @@ Result<std::vector<BackupVolume>> plan_restore(const Arguments& arguments, Backu
   const std::string path = joined(*names);
   const std::vector<BackupVolume>& all = backup.volumes();
   auto chosen = std::ranges::find(all, path, &BackupVolume::path);
-  const auto is_copy = chosen == all.end() ? false : asks_for_copy(arguments, *chosen);
+  const auto is_copy = chosen == all.end() ? false : asks_for_copy(arguments, backup, *chosen);
   AHEAD_TRY(is_copy);
   if (!*is_copy) AHEAD_TRY(follow_renamings(arguments, backup, path));
   // The path that it has now comes first, as when two volumes have swapped names.

@@ -30,7 +30,8 @@ Status Restorer::make_tree(Ino folder, std::string_view name, const Inode& top) 
 }
 
 Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
-                                     std::span<const std::string> reserved, Ghosts ghosts) {
+                                     std::span<const std::string> reserved, Ghosts ghosts,
+                                     std::span<const VolumeEntry> others) {
   reserved_ = reserved;
   ghosts_ = std::move(ghosts);
   root_.ino = volume.root;
@@ -49,7 +50,8 @@ Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
     for (size_t end = top.size(); end != path.npos; depth++) {
       end = path.find('/', end + 1);
       Step& step = way_[path.substr(0, end)];
-      step.is_volume |= end == path.npos;
+      step.is_volume |= end == path.npos ||
+                        std::ranges::count(others, path.substr(1, end - 1), &VolumeEntry::path) > 0;
       if (step.is_volume) break;
       if (depth < below.above.size()) step.like = below.above[depth];
     }

@@ -34,9 +34,10 @@ class Restorer {
   // Makes in `root` all that the backup's `volume` holds, and clears the way for the volumes below
   // it. A name in the root that is one of `reserved` is made as set_aside() says. It returns the
   // mutation that gives the root its own attributes, for the caller to make. No folder lets
-  // more people through than its `ghosts` do.
+  // more people through than its `ghosts` do. `others` are volumes that only the share has.
   Result<Mutation> fill_root(Ino root, const BackupVolume& volume,
-                             std::span<const std::string> reserved, Ghosts ghosts);
+                             std::span<const std::string> reserved, Ghosts ghosts,
+                             std::span<const VolumeEntry> others);
   // No user can have chosen such a name, since it depends on the backup that would hold it.
   std::string set_aside(const std::string& name) const;
   uint64_t names() const { return names_; }
