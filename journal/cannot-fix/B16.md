@@ -12,14 +12,17 @@ Take two runs that are the same up to the snapshot.
 - **A** is the case above.
 - In **B** nothing is saved. Server 1's machine is paused at that moment, for as long, server 3 is cut off as in A, and server 2 dies.
 
-Afterwards servers 1 and 3 have the same memory and disks in both, and get the same messages. So they do the same in both. In B one server has failed and two are sound, and the
-cluster must serve: it "mends itself after any failure of a minority". So it serves in A, where neither has the change. To wait in A is to wait in B.
+Afterwards servers 1 and 3 have the same memory and disks in both, and get the same messages. So they do the same in both. In B two sound servers are in touch, and the
+cluster serves. So it serves in A, where neither has the change. To wait in A is to wait in B.
+
+That is a price, and no promise forbids it: in B two of the three were away at once, and after a power cut such a cluster does wait for all. But it would then stop, until somebody vouched,
+whenever a stall of one server had overlapped the absence of another that stays dead. And etcd's member would have to be kept from voting until our server had noticed the stall.
 
 ## What was tried against it
 
 | Idea | Why it is no cure |
 |---|---|
-| Treat a jump of the clock like a restart, after which every server must be back | B has the same jump. A majority would stop whenever one of them had been paused while the third was dead. Nor need A have one: a guest's clocks may resume where they stood |
+| Treat a jump of the clock like a restart, after which every server must be back | B has the same jump. A majority would stop whenever one of them had been paused while the third was dead. A guest's clocks may also resume where they stood, and then only a peer's clock shows the jump |
 | Have server 3 wait, since it has been out of touch with both | So it has in B, and after any partition that heals with one server dead |
 | Ask the clients | The only one that knows may be off. One that returns does fail, rather than show the older state |
 | The hypervisor's generation id | It tells A from B only if the hypervisor offers it and changes it. That would make the loss rarer on such machines. But etcd's member resumes with the machine, and may vote before our server has read the id. Not built |

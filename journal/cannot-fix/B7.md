@@ -14,7 +14,7 @@ Make a second run from it: just before the read, the machine is frozen with all 
 - If that write is saved meanwhile, the client has had the same messages and the same readings of every clock as in the first run. So it gives the same answer, which is now stale.
 - If it is not saved until the client has been heard from, one closed laptop stops every writer of what it has read, for good.
 
-So the choice is among a round trip for every read, writers who wait without bound, and an assumption about the clock. A second clock is no way out, since a hypervisor
+So this is a price, and the choice is among a round trip for every read, writers who wait without bound, and an assumption about the clock. A second clock is no way out, since a hypervisor
 stops them all, and a signal on waking is a reading that the hypervisor need not give. The first choice is the setting above. It is not the default on real machines, whose
 clocks are off by a ten-thousandth and count the time for which they sleep, because it makes a command that only reads take 67 ms in place of 1.2 over a 60 ms link
 ([read leases](../read-leases.md)).

@@ -6,7 +6,8 @@ They hear within 0.1 s, or when the root volume can be reached again.
 
 **Expected failure.** `test_a_step_of_the_clock_that_neither_an_editor_nor_its_volume_has_heard_of_hides_no_edit` in `tests/system/test_leases_and_order.py`.
 
-**The way round.** Let the clocks of group 1's servers only slew while they serve, as chrony does by default after its first three updates. After a step,
+**The way round.** Let the clocks of group 1's servers only slew while they serve, as chrony does by default after its first three updates. A step while they are stopped, as at boot, counts too, and so does a
+failover to a server whose clock is ahead. After any of these,
 `touch` what was edited in other volumes until every group was reachable again. Sources and objects in one volume are never affected.
 
 **Proof.** Take volumes R and V on groups that cannot reach each other, each with a client of its own. P75 says that both go on taking writes.
