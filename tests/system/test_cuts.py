@@ -87,6 +87,7 @@ def check_snapshots_during(lab, disturb):
             ahead(f"snapshot create {lab.folder} / s{taken} --recursive --patience 100s")
             ends(reader, f".snapshot/s{taken}")
         faults.result()
+    return taken
 
 
 @pytest.mark.lab(servers=3, seconds=120)
@@ -105,6 +106,20 @@ def test_snapshots_are_of_one_moment_through_failovers(lab, fault, cure):
 def test_snapshots_are_of_one_moment_through_moves(lab):
     moves = [("a", 2), ("c", 1), ("a", 1), ("c", 2)]
     check_snapshots_during(lab, lambda: [lab.volume("move", volume, group=group) for volume, group in moves])
+
+
+@pytest.mark.lab(servers=6, groups=2, seconds=120)
+@pytest.mark.parametrize("fault, cure", [("kill", "start"), ("pause", "resume")])
+def test_snapshots_are_of_one_moment_through_failovers_and_moves(lab, fault, cure):
+    """Only here does a volume move between replicated groups, and while a server is catching up."""
+    def disturb():
+        for volume, group in ("a", 2), ("c", 1):
+            victim = lab.leader(volume)
+            lab.server(victim, fault)
+            eventually(lambda: lab.leader(volume) != victim)
+            lab.server(victim, cure)
+            lab.volume("move", volume, group=group)
+    assert check_snapshots_during(lab, disturb) > 1
 
 
 def test_recursive_takes_only_the_volumes_below_and_names_one_that_refuses(lab):
