@@ -23,6 +23,7 @@ inline constexpr auto kOnlyIfNamed = static_cast<Mutation::Flag>(1 << 19);
 // Makes such a link an ordinary one, or returns an errno.
 inline int resolve_link(View& view, const Identity& user, Mutation& link) {
   link.flags &= ~kOnlyIfNamed;
+  if (volume_of(link.ino) != volume_of(link.folder)) return 0;  // plan() refuses it with EXDEV
   Inode file, folder;
   const int lack = view.get(link.ino, Aspect::access, file);
   if (!lack && file.links > 0) return 0;
