@@ -1,5 +1,6 @@
 """A file that one machine has mapped and locked is kept from others, even if they lock before they map, as LMDB does."""
 import ctypes.util
+import os
 
 import pytest
 from harness import ahead
@@ -136,6 +137,18 @@ def test_lmdb_keeps_a_database_to_the_machine_that_has_waited_for_it(lab, how):
     joiner = start(office, "start_plain", 'fcntl.lockf(os.open("lock.mdb", os.O_RDWR), fcntl.LOCK_SH | fcntl.LOCK_NB, 1)')
     assert "BlockingIOError" in joiner.finish(1).errors
     finish(second)
+
+
+def test_a_wait_to_join_lmdb_keeps_other_machines_out_though_its_call_cannot_be_seen(lab):
+    """P44. So it is under Yama, and here for an undumpable program."""
+    lab.launcher = ["setpriv", "--bounding-set=-sys_ptrace"] * (os.geteuid() == 0)
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain(": >lock.mdb")
+    lock = 'fcntl.lockf(os.open("lock.mdb", os.O_RDWR | os.O_CREAT), fcntl.LOCK_SH{}, 1)'
+    hide = "import ctypes\nctypes.CDLL(None).prctl(4, 0, 0, 0, 0)\n"
+    first = start_paused(office, "start_plain", hide + lock.format("") + ", pause()")
+    assert "BlockingIOError" in start(centre, "start_plain", lock.format(" | fcntl.LOCK_NB")).finish(1).errors
+    finish(first)
 
 
 @needs_lmdb

@@ -59,7 +59,8 @@ class Walk {
   bool came_by_number(Ino ino) const { return by_number_ && found_.ino == ino; }
   // The latest look-up's name, if it found this inode.
   Place place_of(Ino ino) const {
-    return !by_number_ && found_.ino == ino ? Place{folder_, name_} : Place{};
+    return !by_number_ && (call_ ? found_ : last_found_).ino == ino ? Place{folder_, name_}
+                                                                    : Place{};
   }
   // The name by which the call's first path has led to this regular file, if that is known.
   Place source_of(Ino ino) const;
