@@ -66,6 +66,9 @@ found 215 bugs, some of which lose saved writes or give stale data. So a run bel
 | `--seed 442 --trials bystander --faults wrong_clock`, with restamps logged | `f02b19db` | 3 | 35,653 | 17 | 2,352 | 0 |
 | `--harsh --seed 448 --upgrade-from`, the programs of `ca719e0c` | `f02b19db` | 3 | 21,307 | 143 | 2,861 | 0 |
 | `--harsh --seed 460`: see [below](#the-final-runs) | `8a2f499f` | 30 | 501,080 | 1,879 | | 1 |
+| `--harsh --seed 1301`: see [below](#the-checks-of-format-13) | `e047b8e4` | 9 | 44,620 | 329 | 8,028 | 6 |
+| `--seed 1305 --trials watched bystander`; stopped unchecked, as was its control on `989d9ddd` | `e047b8e4` | 2.5 | | 37 | | |
+| `--seed 1304 --upgrade-from`, the programs of `989d9ddd` | `e047b8e4` | 4 | 20,625 | 160 | 4,347 | 2 |
 
 All ran on one machine that was busy with other work. Every closing but seed 25's passed: `fsck` was content, and each restore equalled its share.
 A bug's id leads to its entry in `journal/bugs` or in the README's known issues. Each finding was matched to its bug by its symptom.
@@ -349,6 +352,46 @@ They ran side by side on the release's source, `8a2f499f`, at a load of 100 to 6
 **The shared lock was looked for again, and not found.** The plan of that comparison was `counter ranges ends stream settings fifo execute eventfd names rename slots`, in `$TMPDIR` and on the share.
 20 comparisons of a like plan with more locks (50 faults, 1,062 processes rolled back) agreed, as did 18 of locks, forks and threads alone. We guessed that a rollback forgets an owner's locks,
 and that the servers then miss the conflict on a removed file. All 24 cases of that were refused rightly: both kinds of lock, confirmed or not, after an undone unlock or close, on a file that was old, removed or replaced.
+
+## The checks of format 13
+
+Somebody who wrote none of the code ran these at `e047b8e4`. At least 28 later commits, among them fixes to locks, links and times, were not in them.
+They shared four cores with other work, at a load of 70 to 360 on 32. None showed a lost write or a wrong answer, but the long audit proves nothing.
+
+| Run | Size | Result |
+|---|---|---|
+| `./dev history --harsh`, seed 1301 | 9 minutes, 44,620 operations, 329 faults | **Six findings,** below. The closing passed |
+| A recorder of long-lived, busy files, which is not in this tree; seed 1302 | 8.5 minutes, 40,369 operations, 393 faults | **Six findings,** below |
+| `./dev audit --groups 2`, seed 1303 | 8.5 minutes, 23 cases, 370 faults | **Stopped before its final copy,** 270 s after its load, so no case was checked. **Its servers were not all back within 120 s, and that is not traced.** We had just started two more labs on its cores |
+| Those two labs, seed 1305, on this commit and on `989d9ddd` | 37 and 27 faults | They starved too, and were stopped unchecked. Each record has one bystander that was rolled back, as rejoin1 would have it |
+| `./dev history --upgrade-from`, the programs of `989d9ddd`; seed 1304 | 4 minutes, 20,625 operations, 160 faults | **Two findings,** below. Five servers were upgraded and one was replaced, under load. The closing passed |
+| `./dev audit`, seed 1306, on one group and at a load of about 75 | 75 s, 2,122 operations, 54 faults | No findings. It is too short to stand for seed 1303 |
+| The seven black-box checks, without leases, on a quiet machine of 32 cores | Three runs, and three of `989d9ddd` | Six held in every run. Our own limit of 150 s ended five of the six runs in the seventh, `cut_off`. That held in one run of `989d9ddd`, and in one of this commit on the busy machine |
+
+| Promises | Finding | Run | Cause |
+|---|---|---|---|
+| P5 | Three bystanders were rolled back within 3 s of their daemon's return, since a file of their own "was changed" by their own user | Seeds 1301 (two) and 1304 | By the message and the time, rejoin1, which is **open** |
+| P5 | Two more with that message, but some 25 s after their daemon's return, in jobs during which volumes moved | Seeds 1301 and 1304 | **Not traced.** rejoin1, known22 and B13 would each fit |
+| P5 | A bystander was rolled back, in a job of which "a background process lost its daemon" | Seed 1301 | By the message, down10, which is **open** |
+| P195 | Two watchers in jobs never heard of every name | Seed 1301 | Very likely the recorder's fault, which is **not mended**. Both jobs' daemons had been replaced. The manual then promises `IN_Q_OVERFLOW`, which the trial ignores and does not record |
+| P13, P14 | Four workers in `ahead shell` never printed their last line, and the status was 0 | Seed 1302 | That recorder's fault. The shell had killed four processes for a lost lock, and said so. They were orphans, whose status nobody collects. No line before that was missing |
+| P16, P186 | Two jobs ended with 125, since "stores to a mapped file may have gone" with their daemon | Seed 1302 | P186 now allows that, and that recorder has the old wording. Each daemon had been killed |
+
+By hand, a watcher under `--chaos 10` got `IN_Q_OVERFLOW` after a stop and after a kill of its daemon. It then listed the folder, and in the end knew all 15 names. So did one of `989d9ddd`.
+
+**What these runs do not check,** of the 19 promises that were reworded since `989d9ddd`. We read that from the trials, and planted no bug.
+
+| Promises | No trial covers |
+|---|---|
+| P26, P32 | An outsider's use of a process's later pids; a late draft's time, but for the one check of edits in seed 1302 |
+| P42, P44 | Locks on folders; a part that was locked before its `mmap` |
+| P47, P187 | That a refused change was never tried; an outage that outlasts `patience` during a job's change through the mount |
+| P63, P75 | A new founding; how long a group that is down delays other writers |
+| P78, P83, P111 | That several volumes are of one moment; a backup with a volume down; restored settings; the owners of root's clone |
+| P82 | An overdraft, and its bound |
+| P89 to P92, P148 | Mapped pages and reopened descriptors on a shared host, and a login that lacks a group. The recorder now gives each login every group that the servers may grant |
+| P160 | Debuggers and set-user-id programs |
+| P186 | Bound sockets, and that `ahead shell` ends only the one process. The recorder now excuses a job that stores to a mapping, and says that it was ended for that |
 
 ## Results with volumes, leases and private objects
 

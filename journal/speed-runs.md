@@ -378,3 +378,22 @@ The baseline cannot give a job its own terminal. So these are the acceptance che
 
 [The manual](../docs/speed.md#beside-nfs-and-cephfs) has the table. AheadFS took 0.93, 0.87 and 0.90 s from an empty cache, 0.90, 0.86 and 0.83 for a full build, and 0.29, 0.26 and 0.25 for none, with its servers on the same six cores.
 CephFS took 12.5 s right after a colleague's edit, with the right answer, and a writer waited 64 s while a reader was cut off. NFS ran out of the eight minutes that we gave it before its no-op build. MooseFS, sshfs and rclone were not run.
+
+## After the cures of the known issues
+
+`e047b8e4` against the release, `989d9ddd`, in three alternating runs each, on a virtual machine of 32 AMD EPYC cores that ran nothing else. These are the acceptance check's builds,
+printing on a terminal, over 60 ms and 1 Gbit/s, with three servers and the lab's default settings. A run's processors together waited 2 to 72 s for their host, and the full build took 3.4 to 4.9 s on local disk.
+Every build printed and saved the same as on local disk. Each cell has the three runs' times over local disk's, and then their median.
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `989d9ddd`, `ahead shell` | 1.44, 1.35, 1.42: **1.42** | 1.37, 1.27, 1.32: **1.32** | 1.12, 1.15, 1.30: **1.15** | 1.09, 1.16, 1.12: **1.12** | 1.41, 1.34, 1.55: **1.41** |
+| `e047b8e4`, `ahead shell` | 1.44, 1.40, 1.40: **1.40** | 1.35, 1.35, 1.37: **1.35** | 1.15, 1.38, 1.22: **1.22** | 1.17, 1.27, 1.19: **1.19** | 1.31, 1.36, 1.46: **1.36** |
+| `989d9ddd`, `ahead run` | 4.68, 3.76, 3.91: **3.91** | 4.18, 4.06, 3.65: **4.06** | 2.20, 1.96, 2.02: **2.02** | 1.13, 1.18, 1.07: **1.13** | 4.81, 4.84, 4.76: **4.81** |
+| `e047b8e4`, `ahead run` | 3.67, 4.16, 4.36: **4.16** | 4.14, 3.84, 4.02: **4.02** | 1.93, 1.87, 1.98: **1.93** | 1.11, 1.10, 1.14: **1.11** | 4.61, 4.69, 4.82: **4.69** |
+
+**The no-op build in the shell may have become slower.** It took 110, 150 and 140 ms more than on local disk, and the release 50, 130 and 80 ms more. Three runs do not settle that, and we did not look for a cause.
+No other median is above the release's worst run. The medians miss every bar, at both commits.
+
+**Under `ahead run` both commits are far slower than `b55def90` was [above](#against-the-baseline):** a full build takes 4.0 times as long as on local disk, against 2.4.
+We did not time that commit again, so we do not know whether the code, the check or the machine has changed.
