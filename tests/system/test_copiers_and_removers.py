@@ -49,7 +49,7 @@ class Move:
         (self.folder / self.original).write_bytes(DATA), (self.folder / "permit").touch(), (self.folder / "lock").touch()
         self.received = b""
 
-    def start(self, cleanup):
+    def start(self, cleanup, at_end):
         output = self.copy if self.destination.startswith("output") else "/dev/null"
         if self.destination in UNREAD:
             self.reader, writer = pty.openpty() if self.destination == "output-terminal" else os.pipe()
@@ -58,7 +58,8 @@ class Move:
         copy = "-" if self.destination.startswith("output") else self.copy
         flags = f"--private {self.local}/private" + " --relay-output" * (self.destination == "output-relayed")
         words = f"{self.channel} {self.original} '{copy}' {self.lateness} {self.local}"
-        self.job = self.office.start_plain(f"exec {BIN}/ahead run {flags} -- {PYTHON} {PROGRAM} {words} >{output}",
+        opening = f"exec 1<>{output}; perl -e 'sysseek STDOUT, 0, 2'" if at_end else f"exec >{output}"
+        self.job = self.office.start_plain(f"{opening}; exec {BIN}/ahead run {flags} -- {PYTHON} {PROGRAM} {words}",
                                            cwd=self.channel, stdin=subprocess.PIPE, env={"TMPDIR": self.local / "tmp"})
 
     def has_original(self):
@@ -95,15 +96,21 @@ def test_a_moved_file_is_whole_in_one_place_at_least(lab, destination, fault):
     lab.volume("create", "volume"), centre.plain("mkdir copies")
     office = lab.client("office", "80ms")
     moves = [Move(office, centre, channel, destination, random) for channel in CHANNELS]
-    centre.plain("sync -f ."), office.run("ls -lR; find -type f -exec cat {} + >/dev/null")
+    # Output goes through the mount, where a write that has returned may overdraw a quota by 1 GiB. A removed file counts whole.
+    overdraws = (destination, fault) == ("output-share", "refusal")
+    if overdraws:
+        centre.plain(f"cd copies; fallocate -l 2G all; for name in {' '.join(CHANNELS)}; do ln all $name; done")
+    centre.plain("sync -f ."), office.run("ls -lR; find -type f -size -1000000k -exec cat {} + >/dev/null")
     with contextlib.ExitStack() as cleanup:
         for move in moves:
-            move.start(cleanup)
+            move.start(cleanup, at_end=overdraws)
         await_all(moves, lambda move: "ready\n" in move.job.errors)
         if cut := {"wrong-guess": "--cut", "kill-in-outage": "--cut", "kill-before-verdict": "--cut-down"}.get(fault):
             office.link(cut)
         if fault == "wrong-guess":
             centre.plain("rm */permit")
+        if overdraws:
+            office.plain("rm copies/*")
         if fault == "refusal":
             ahead(f"quota set {lab.folder} {'volume' if destination == 'volume' else '/'} 4KiB")
         began = time.monotonic()
