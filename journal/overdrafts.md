@@ -21,3 +21,8 @@ At first a refused page took with it the returned writes that had been sent behi
 
 **Cost.** A modified client can pass each quota by 1 GiB. A removed file is held against the overdraft whole, as it is against the room, so a write to one of over 1 GiB is still refused late.
 Four tests had used a new quota to lose a returned write. Three now use such a removed file, and one looks at the original while the archive's servers are paused.
+
+## A fault test that relied on the refusal
+
+`test_a_moved_file_is_whole_in_one_place_at_least` refused each mover's output by a new quota. With overdrafts the output was saved, and the mover's next `mkdir` got `EDQUOT`, which its program does not expect. Writing at offset 0 of a removed file of 2 GiB was saved too.
+The movers now write at its end, which is refused. A second reader found that weaker in one way: all write to one inode, so one job's loss may fail the others. A file for each would need 62 GiB to fit on the disk.

@@ -28,3 +28,10 @@ None of these has a test. The bugs that we can show are in [the known issues](..
   It loses that pid if it shares writable memory within the job, as does a process that a debugger has attached to. That is from reading the code.
 - Two real-time signals may merge in a rollback, if a process's very first burst mixes signals for it with signals for its group. One of number 63 for the group may be lost in that rollback. That is from reading the code.
 - Once, at a load of about 300, a new daemon had not mounted 40 s after it had cleared a dead mount.
+- Without `CAP_SYS_RESOURCE`, a rollback of a process that has called `setgid` may undo an outsider's `prlimit`, and its zombie may show limits of zero. That is from reading the code.
+- A job's epoll set drops a pipe that was opened through `/dev/stdout` when that descriptor is closed, though a duplicate of it is open.
+- A job's `readlink` of `/proc/self/task/../fd/0` hangs.
+- A true `EIO` for a job's change through the mount counts as doubt, and ends the job with a message about its daemon. That is from reading the code.
+- `ahead run` stays stopped if its supervisor is killed outright while the command is stopped. That is from reading the code.
+- On a shared host, a `chgrp` that changes nothing can be refused just after another client's, and so can a rename between two links of one file in a folder that may not be written.
+- Once, on overloaded cores, an audit of two groups ended with servers that were not all back within 120 s.

@@ -10,6 +10,6 @@ Found by: a test that failed one run in twenty under load
 
 **Fix.** Limits that could not be read are not given.
 
-**Cost.** None.
+**What is left.** By reading, such a process loses a limit that an outsider had set since its checkpoint, and its zombie may show zeros for limits.
 
 **Test.** `test_a_process_that_goes_back_to_before_its_setgid_keeps_its_limits`.
