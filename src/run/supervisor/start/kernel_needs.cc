@@ -48,16 +48,16 @@ std::vector<const char*> missing_features() {
 }
 
 // A rollback traces the process that it replaces, to keep its pid and its signals. Yama, SELinux or
-// a seccomp filter may forbid that. The child shares our memory, which is cheaper than a fork. It
-// sends no SIGCHLD, and a debugger of ours does not get to it first.
+// a seccomp filter may forbid that. The child sends no SIGCHLD, and a debugger of ours does not get
+// to it first. It shares no memory, since it is killed at any instant, and may hold a sanitizer's
+// lock.
 bool may_trace_children() {
-  const auto await_kill = [](void*) {
+  const auto child = static_cast<pid_t>(sys(SYS_clone, CLONE_FILES | CLONE_UNTRACED, 0, 0, 0, 0));
+  if (child == 0) {
     const timespec longest = to_span(10 * kSecond);
-    return static_cast<int>(sys(SYS_nanosleep, &longest, 0));
-  };
-  std::vector<char> stack(64 * kKiB);
-  const pid_t child = ::clone(await_kill, stack.data() + stack.size(),
-                              CLONE_VM | CLONE_FILES | CLONE_UNTRACED, nullptr);
+    sys(SYS_nanosleep, &longest, 0);
+    sys(SYS_exit_group, 0);
+  }
   if (child < 0) return true;  // the job will say what it makes of that
   const bool is_allowed = sys(SYS_ptrace, PTRACE_SEIZE, child, 0, 0) == 0;
   ::kill(child, SIGKILL);
