@@ -539,7 +539,7 @@ There are 28 rows here, some of several bugs each. The last column says which ar
 |---|---|---|
 | A process could read a sibling's unconfirmed append over stale content with no guess, and so see a file that never existed | *order*, in 4 of about 1,900 cases | Fixed; `test_rollback.py -k predicted_version` |
 | A rollback zeroed memory marked `MADV_WIPEONFORK` | one of 48 probes of the table of system calls | Fixed; `test_rollback.py -k wipe` |
-| A rollback lost blocked signals, in several ways | *differs* | Fixed; `test_exactness.py` |
+| A rollback lost blocked signals, in several ways | *differs* | Fixed; `test_leaks_and_silent_errors.py` |
 | Threads came back with another thread's affinity, scheduling and personality | *differs* | Fixed; the same |
 | A held `pwrite` moved the offset of an earlier append, so that a read missed data | *differs* | Fixed; `test_offsets.py` |
 | An epoll set was not shared across `fork`, and was lost at `execve` | *differs* | Fixed |
@@ -557,13 +557,13 @@ There are 28 rows here, some of several bugs each. The last column says which ar
 | A process that mapped a file while a sibling gave it back could miss other clients' stores at every later lock, and so lose their updates | *order*, in 2 of an hour's 4,049 cases | Fixed; `test_mappings.py -k not_forgotten` |
 | On the plain mount, the second of two opens at one moment could read old pages | reading, while we looked for that | Fixed; `test_mount_sharing.py` |
 | A process that kept one shared mapping lost the use of locks, once another file that it had mapped had been removed and collected | *error*, from SQLite in large-file workloads | Fixed; `test_mappings.py` |
-| One read, or private mapping, that was larger than the cache fetched for ever | *hang*, in large-file workloads | Fixed; `test_bounds.py` |
+| One read, or private mapping, that was larger than the cache fetched for ever | *hang*, in large-file workloads | Fixed; `test_cap_on_unconfirmed_work.py` |
 | A held write to local disk was not synced for `RWF_SYNC`, or for `O_SYNC` on a second descriptor | 3 of 18 probes, with the client's power cut | Fixed; `test_outside_effects.py` |
-| Locks in a job: two holders of a `flock` whose descriptor was closed after `mmap`, or sent over a socket; a deadlock when two made a shared one exclusive; wrong ranges from `F_GETLK` | *differs*; 7 of 23 probes | Fixed, and the sending is refused; `test_corners.py` |
+| Locks in a job: two holders of a `flock` whose descriptor was closed after `mmap`, or sent over a socket; a deadlock when two made a shared one exclusive; wrong ranges from `F_GETLK` | *differs*; 7 of 23 probes | Fixed, and the sending is refused; `test_rare_uses_of_common_calls.py` |
 | A stopped process kept a borrowed file from everybody; `SEEK_DATA` missed a store to one | 3 of 25 probes | Fixed, but for a stop from outside the job; `test_mappings.py` |
 | Priority-inheriting mutexes that were robust or shared failed after a rollback | 6 of 21 probes | Fixed; `test_mappings.py` |
 | A removal waited for a sibling's output, whose reader waited for the removal | 1 of 30 probes | Fixed; `a_full_output_stops_no_other` |
-| A sequencer whose disk hung held up all large writes for as long as that lasted | a promise that had no check | Fixed, and now under a second; `test_disks.py` |
+| A sequencer whose disk hung held up all large writes for as long as that lasted | a promise that had no check | Fixed, and now under a second; `test_empty_old_and_damaged_disks.py` |
 | The lab could not put a client's clock ahead | the first run | Fixed |
 
 ### Bugs found by reading
@@ -571,7 +571,7 @@ There are 28 rows here, some of several bugs each. The last column says which ar
 All of `src/`, the simulators and this audit were read line by line, by somebody who had written none of them; so were
 the changes that followed. That found some twenty bugs in `ahead run`, all in rare uses of common calls, and all fixed.
 Two could lose data: `fallocate` beside another process's appends, and the offset of an inherited file of the share.
-[The journal](read-through.md) lists them, and `test_corners.py` has most of their tests. Seven more were in
+[The journal](read-through.md) lists them, and `test_rare_uses_of_common_calls.py` has most of their tests. Seven more were in
 the shared mappings that had just been made to run ahead. On the plain mount, the second of two opens at one moment
 could read old pages. A dead patch could stop a lone server, and one malformed batch could take a gigabyte of its
 memory. All three are fixed.
@@ -651,7 +651,7 @@ promises in this sense: see [speed.md](../docs/speed.md) and [scale.md](../docs/
 |---|---|
 | A change to the share is not sent before the local effects that it follows from, nor the reverse | *alternate*, *count*; `a_flag_on_the_share_is_not_saved_before_…` |
 | Of two jobs that race for a local lock, ticket or flag, one wins | *count*, *tickets*, *flags*; `test_local_files` |
-| A look at local disk keeps its order with the changes before it | *flags*, *count*; `test_looks.py` |
+| A look at local disk keeps its order with the changes before it | *flags*, *count*; `test_order_of_local_reads.py` |
 | A local effect that fails does so at its own call; one full output stops no other | `test_outside_effects`. **Not while servers fail** |
 | Output that a change to the share has overtaken is kept | `output_that_removals_have_overtaken_…`. **Not while servers fail** |
 | A watcher of local disk hears nothing of a wrong guess | *alternate*, by polling; `a_watcher_hears_nothing_…` |

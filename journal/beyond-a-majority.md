@@ -11,8 +11,8 @@ A single server is its own majority, so its disk going back is always beyond the
 | B16, a snapshot of memory | F | One server forgets a synced write and a second dies, of three. To the two that run, it is exactly the failure of one server, which they must survive. | The same file |
 | historyb7, a disk from before the other group | F | Group 1's only disk has lost synced writes, among them that the group exists. With that group down, all that is up is in the state of a share that never had it, which must be served. | `test_silent_groups.py`: the old copy is served, and set aside when the group is back |
 | tops11, the same disk | F | The same, and the operator also gives the command a copy of the cluster's folder from before that group. With the current folder it refuses. | The same file: the older volume keeps its store |
-| tops11 and historyb7, `vouch` | F | A false word lets an old copy be served. It gives out no number any more. | The same file, and `test_tables_of_lost_times.py` |
-| tops9, the volume above lost the `chmod` | F | A majority of that volume's disks lost a saved change, so the folder itself has its earlier mode. The volume below goes by the last saved mode for up to a second more, and then follows the folder. | `test_ghosts.py` |
+| tops11 and historyb7, `vouch` | F | A false word lets an old copy be served. It gives out no number any more. | The same file, and `test_volume_tables_after_an_old_disk.py` |
+| tops9, the volume above lost the `chmod` | F | A majority of that volume's disks lost a saved change, so the folder itself has its earlier mode. The volume below goes by the last saved mode for up to a second more, and then follows the folder. | `test_replicas_of_ancestor_directories.py` |
 | B7 | F | A lease is a promise about time, and to a client that hears nothing, a slow clock looks like less time. To ask is the round trip that the lease saves. It takes a clock that is off by a tenth, where crystals are off by a ten-thousandth, or a false `clock_keeps_running = true`, or a hypervisor that hides itself. NFSv4's delegations rest on the same assumption. Real machines keep their leases. | `test_paused_machines.py`: the old file is read, and the new one once the lease has ended |
 | B12 | K | The batch's guesses had all passed, so at that moment it was a write that a waiting client could have made. Bytes must be on disk before the commit that names them, as in ext4's ordered mode, so a crash between the two leaves them, without a name. A client that waits leaves the same bytes. | `test_cut_short_commits.py`, for a job and for a client that waits: they are on a disk, cannot be read, and are collected |
 | serverb4 | K | NFS stamps a file by its own server's clock. With sources on one server and objects on another whose clock steps forward, `make` misses edits until both agree. Here that lasts 0.1 s, or while the two cannot talk. To do better, every write to a volume would have to ask the root volume, and fail while it is down. | `test_leases_and_order.py`: the edit is saved, by the old clock, and the next one is seen |

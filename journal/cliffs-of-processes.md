@@ -17,11 +17,11 @@ before each call, so the lease is filled and compared only as far as faults have
 When the kernel itself may touch the pages, no fault can extend the lease, so it is broken. Two things looked like that and are not: holding a robust mutex, which LMDB does in every transaction, and `madvise` with a mere hint, which bbolt calls.
 
 **Writable mappings stay on the mount.** Those of 256 MiB and more had such a lease at first, and `MDB_WRITEMAP` took 0.35 s. But if the servers refuse stores to a lease, the job ends (B6), where the mount gives an error at `fsync`.
-Speed may not widen a known bug, so that was taken back. A second reading found the same through `mprotect`, which now breaks a partial lease before it allows stores. `tests/system/test_errors_without_a_call.py` has both.
+Speed may not widen a known bug, so that was taken back. A second reading found the same through `mprotect`, which now breaks a partial lease before it allows stores. `tests/system/jobs/test_errors_without_a_call.py` has both.
 
 **Not cured:** a database that has grown past 24 MiB, and a map of 128 GiB or more, which does not fit where the filter watches pointers. Both need pages that are kept one by one, with stores found by faults.
 
-The simulator has no `mmap`. `tests/system/test_huge_mappings.py` runs under `--chaos`, and catches a planted bug that leaves the lease unbroken for the kernel. The recorder has no trial of it.
+The simulator has no `mmap`. `tests/system/mmap/test_huge_mappings.py` runs under `--chaos`, and catches a planted bug that leaves the lease unbroken for the kernel. The recorder has no trial of it.
 
 ## A process group for each command
 

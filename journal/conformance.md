@@ -12,7 +12,7 @@ The standard test suites, as run for releases 0.1 and 0.2. [The differences](../
 
 The random calls are `tests/system/programs/random_calls.py`: descriptors, `dup`, `fork`, `*at` calls, mappings, xattrs,
 and symlinks that lead into and out of the share. CI runs three seeds in each of three ways;
-`AHEAD_SEEDS=100 ./dev test tests/system/test_posix.py` runs more.
+`AHEAD_SEEDS=100 ./dev test tests/system/files/test_posix.py` runs more.
 
 pjdfstest changes user as it goes, and a client is one user. So each of its calls went to a client with that user's
 certificate (and, in the last column, was a job of its own), and block and character devices were taken out of its loops

@@ -63,4 +63,4 @@ If the daemon itself is killed, the kernel ends the wait, and what it had sent c
 If the daemon is stopped, nobody answers the close, and the kernel lets no signal end that wait (tdesc3). In 0.2.0 a kill worked then.
 Background processes that outlive `ahead run` have their batches expire once the supervisor dies, but nobody waits for that.
 
-**Tests.** `tests/system/test_ended_jobs.py`.
+**Tests.** `tests/system/jobs/test_ended_jobs.py`.

@@ -1,7 +1,7 @@
 # The last leaks, and the waits that could go
 
 Running ahead had a list of "known deviations". Several were not deviations but leaks or silent wrong answers. Of the
-first 28 tests that we wrote for them (`tests/system/test_exactness.py`), 23 fail on the code before.
+first 28 tests that we wrote for them (`tests/system/jobs/test_leaks_and_silent_errors.py`), 23 fail on the code before.
 
 ## Leaks and wrong answers
 

@@ -40,7 +40,7 @@ If the keeper alone dies, the daemon stops with an error, so that its service ma
 
 An ordinary user's daemon mounts it through `fusermount3`, as it does the gate.
 
-**Tests.** `tests/system/test_ended_jobs.py` and `test_mount_spool.py`. The three that were expected to fail passed unchanged. A job now [outlasts its daemon](outlasting-outages.md), so the test of tdesc1 kills both.
+**Tests.** `tests/system/jobs/test_ended_jobs.py` and `test_mount_spool.py`. The three that were expected to fail passed unchanged. A job now [outlasts its daemon](outlasting-outages.md), so the test of tdesc1 kills both.
 
 ## A second reading
 

@@ -81,4 +81,4 @@ The mount takes over a lock in a round trip, and frees it in another. After the 
 
 The kernel still does not know of a job's own open files, so their mount can be made read-only. One real writer for each mount would refuse that for too long, and was not built.
 
-**Tests.** The differential test has the operation `plain` and inherited files, and the recorder the trial `handover`. Also `test_kernels_descriptors.py`, `test_files_of_plain_programs.py`, `test_locks_and_plain_programs.py` and `test_rare_file_calls.py`, in `tests/system`.
+**Tests.** The differential test has the operation `plain` and inherited files, and the recorder the trial `handover`. Also `test_descriptors_with_kernel_offsets.py`, `test_files_of_plain_programs.py`, `test_locks_and_plain_programs.py` and `test_rare_file_calls.py`, in `tests/system`.

@@ -19,4 +19,4 @@ signal that a program handles, and a trap takes about 2 µs. Trapping only a cop
 
 Looking for the rest of the kind found two more faults without a core file: one whose signal was blocked before `execve`, and one blocked before the limit was raised, also by another thread. Both are fixed.
 
-Tests: the former expected failures and the last two in `tests/system/test_process_deviations.py`.
+Tests: the former expected failures and the last two in `tests/system/processes/test_process_deviations.py`.

@@ -1,6 +1,6 @@
 # `ahead shell` as a login shell, and as a farm job's wrapper
 
-A trial of a working day found five small things in the way. `tests/system/test_login_shell.py` has each.
+A trial of a working day found five small things in the way. `tests/system/jobs/test_login_shell.py` has each.
 
 | Problem | Options | Chosen |
 |---|---|---|

@@ -53,7 +53,7 @@ for 16, in 1.9 s for 1.0 (one run, on a busy machine). The plain mount took as l
 
 ## Tests
 
-`test_silent_groups.py`, `test_ghosts.py`, `test_new_foundings.py`, `test_every_disk_lost.py` and `UpgradedNumbersTest`. Four tests of a path that is used twice got there by making a volume while a group was silent, which is now refused. They now go by the one way
+`test_silent_groups.py`, `test_replicas_of_ancestor_directories.py`, `test_bootstrap_after_lost_disks.py`, `test_every_disk_lost.py` and `UpgradedNumbersTest`. Four tests of a path that is used twice got there by making a volume while a group was silent, which is now refused. They now go by the one way
 that is left, a disk and a folder that are both from before that group.
 
 A rolling upgrade from the real programs of a00d642e was run by hand, once each, for three servers, two groups of three, and two single servers in both orders. Volumes nested both ways, and old clients wrote throughout.

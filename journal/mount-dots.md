@@ -37,5 +37,5 @@ client: `follow_dotdot` takes the cached parent, and asks the file system only f
 **A second reading** accepted sclient9 by its first two cases, and wlate3 as a refusal. The third case is only a limit of going by names, and it also takes in a symlink's target that ends in the closed name. Of 22,000 calls
 on random paths through closed folders and symlinks, none was refused that a local disk allows, and 262 answered otherwise than its `EACCES`. Those that we read were of that case.
 
-**Tests.** `tests/system/test_mount_folders.py`, from `test_dots_cannot_be_looked_up_in_a_closed_folder` on. The one that expected "top" and "above" from a climb through a closed folder was wrong, since
+**Tests.** `tests/system/mount/test_mount_folders.py`, from `test_dots_cannot_be_looked_up_in_a_closed_folder` on. The one that expected "top" and "above" from a climb through a closed folder was wrong, since
 a local disk refuses those.

@@ -24,4 +24,4 @@ unseen too.
 
 **Cost.** A 32-bit program pays a round trip for each name that is not under a lease. A second table would cure that, and can be added if such tools matter.
 
-**Tests.** The last three in `tests/system/test_mount_unseen_callers.py`.
+**Tests.** The last three in `tests/system/mount/test_mount_unseen_callers.py`.

@@ -13,7 +13,7 @@ These rest on Linux's source. We did not run NFS.
 - **The offset after an append.** NFS asks for the size and then writes there, in two steps, so its offset can miss a colleague's append too, and its bytes can overwrite that; open(2) warns of it. Our window is longer, from the last open, lock or `fstat`, which is
   what close-to-open allows. Our bytes go to the true end.
 
-`tests/system/test_mount_stale_answers.py` asserts each. A second reading accepted all three, also without running NFS. The last is stronger than it says: NFS asks for the size only once its cached attributes have timed out.
+`tests/system/mount/test_mount_stale_answers.py` asserts each. A second reading accepted all three, also without running NFS. The last is stronger than it says: NFS asks for the size only once its cached attributes have timed out.
 
 ## The lock for moves (sclient7)
 
@@ -35,4 +35,4 @@ now counts only if its latest look-up, or else its starting folder, is on this m
 
 **Cost.** In an outage, a round trip for each folder on a move's paths. Otherwise each move between folders is entered in the watcher's list and taken out again.
 
-**Tests.** The last five in `tests/system/test_mount_with_a_group_down.py`.
+**Tests.** The last five in `tests/system/volumes/test_mount_with_a_group_down.py`.

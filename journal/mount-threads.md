@@ -43,4 +43,4 @@ That reading also found a deadlock. Reads ahead and RELEASEs share the kernel's 
 Crowds of 900 that wrote, appended, mapped, renamed or closed all ended rightly, across a cut link too. But 900 that want three exclusive locks crawl, as in 0.2.0: in 20 s, 12 had had their turn, against 3 there. Each waiter asks
 the servers in turn, and the holder's own requests wait among theirs.
 
-**Tests.** `tests/system/test_mount_threads.py`.
+**Tests.** `tests/system/mount/test_mount_threads.py`.

@@ -38,7 +38,7 @@ The failures:
 | Kernel | Tests | Cause |
 |---|---|---|
 | Both | Two cases of `test_a_follower_reads_no_zeros_while_another_program_looks_at_the_log`, run apart on 6.1 | A bug: see below, and [its causes](followers-zeros.md) |
-| 6.1 | `mapping in $TMPDIR` of `test_uncommon_looks.py`, which read an old byte, and one of `test_guarded_tmpdir.py`, whose outsider was never seen waiting | Not known. Each failed once, and passed once on newer code |
+| 6.1 | `mapping in $TMPDIR` of `test_order_of_uncommon_local_reads.py`, which read an old byte, and one of `test_guarded_tmpdir.py`, whose outsider was never seen waiting | Not known. Each failed once, and passed once on newer code |
 | 6.1 | The large folder of `test_mount.py`, and the racing clients of `test_mount_sharing.py` | Probably time: the run was stopped before it printed why, and run by themselves they passed in 148 and 167 s |
 | 6.1 | Five tests | They reached the 100 s |
 | 6.1 | Two tests | Probably the slowness: a directory of users timed out, and `--explain` left out its advice |
@@ -51,7 +51,7 @@ The failures:
 where release 0.2.0 gave 432 and 702. With the writer on another client it read none, on 5.10. The guess is that the kernel, on a reply that shows growth, zeroes the rest of the last page
 after an append has filled it. Whether the kernel's version or the emulator's timing brings that out is not known, and no fix has been tried. To see it:
 
-    CORES=2 tests/on-kernel /usr/bin/python3 -m pytest -n 2 tests/system/test_mount_reading.py -k 'no_zeros_while and far and not lseek'
+    CORES=2 tests/on-kernel /usr/bin/python3 -m pytest -n 2 tests/system/mount/test_mount_reading.py -k 'no_zeros_while and far and not lseek'
 
 **The old byte in `$TMPDIR`.** Sixteen further runs of that case on 6.1, at a load of 200, did not show it: 15 passed, and in one a client took over 40 s to start. By reading, a process with such a mapping waits
 to be committed after every call, signal and fault once the folder is open (`settle_shared_memory`), and we found no way round that. The cause is still not known.

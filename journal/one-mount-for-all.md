@@ -55,7 +55,7 @@ asks for no more than we give: a store shows after `msync`, `close`, an open or 
 A second reading rejected that. The argument was made for a mount for each user, which we did not build. What a shared host replaces is one NFS mount, where two users' mappings are one memory, as on a local disk,
 and POSIX asks for that. Nor is it impossible: one node for both is exact, at the price of that hole. So host5 has its entry and its expected failure again. It accepted host2's fix.
 
-**Tests.** `tests/system/test_shared_host_kernel.py`: `test_a_fifo_that_is_open_to_a_user_at_one_end_...` and `test_a_store_shows_in_another_users_mapping_once_it_is_synced_...`.
+**Tests.** `tests/system/shared_host/test_shared_host_kernel.py`: `test_a_fifo_that_is_open_to_a_user_at_one_end_...` and `test_a_store_shows_in_another_users_mapping_once_it_is_synced_...`.
 
 ## A third look
 

@@ -27,4 +27,4 @@ to what it had queued as the device closed, and that no earlier write is lost.
 the empty batch that ends it too late, and gave `EIO`. The stop now ends such calls before it saves. Before Linux 6.6 an `O_SYNC` write through the page cache is
 a WRITE and then an FSYNC, and fails whole if the second does. The flag stays unset while such an FSYNC is owed. That case was read, and not run.
 
-**Test.** `tests/system/test_orderly_stop.py`. All four of its cases failed before.
+**Test.** `tests/system/restarts/test_orderly_stop.py`. All four of its cases failed before.

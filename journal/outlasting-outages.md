@@ -71,4 +71,4 @@ Not built: `chattr +i` on root's bare folder, which not every disk has, and whic
 
 A job that had yet to rejoin, as a suspended one, was at first not counted. Each job now has a [note](../src/client/daemon/job_notes.h) in the client's folder. The failed trial stays listed.
 
-**Tests.** `tests/system/test_daemon_restarts.py` and `test_outages_in_a_shell.py`. Five tests that ended a job by ending its daemon now also remove its socket, and two that ended it by `patience` give `--patience`.
+**Tests.** `tests/system/restarts/test_daemon_restarts.py` and `test_outages_in_a_shell.py`. Five tests that ended a job by ending its daemon now also remove its socket, and two that ended it by `patience` give `--patience`.

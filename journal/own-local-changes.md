@@ -15,4 +15,4 @@ that the job had ever changed directly, since bash asks about its working folder
 **What is left.** A sibling's direct *write* to a file that another process has just read can still roll the reader back. So can a name that it makes between the kernel's answer and the mark.
 Those two processes race on one file, which no build that we ran does.
 
-Tests: `tests/system/test_own_local_changes.py`, and `test_a_silent_build_takes_no_turns_and_is_not_rolled_back`.
+Tests: `tests/system/local_disk/test_own_local_changes.py`, and `test_a_silent_build_takes_no_turns_and_is_not_rolled_back`.

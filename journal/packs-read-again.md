@@ -99,5 +99,5 @@ The test's 150 folders cost 13 to 16 misses, and 147 without it. A reader in the
 2. A volume is copied from one peer. All of a server's links to its peers share one thread, so a second source should gain nothing until they do not.
 3. A long write keeps its place in the one order, and a bystander waits behind it.
 4. The client decrypts on the engine's thread.
-5. The recorder's clusters begin at the newest version, so it never meets a migration. The simulator and `test_packs.py` do.
+5. The recorder's clusters begin at the newest version, so it never meets a migration. The simulator and `test_content_packs.py` do.
 6. A store of 100 GB. The largest so far is 4.5 GiB with 1.2 million files, on a single server of a busy machine. Its memory reached 1,334 MiB, and it served again 1.3 s after a kill.

@@ -73,4 +73,4 @@ every pack that had grown, and the rounds may never have become short. Now a rou
 
 With the first of those bugs planted, the trial and losses of power did lose chunks on every server, by their logs. But the recorder had given no verdict when we stopped it after seven minutes.
 
-Tests that damaged `.blob` files now damage packs. `test_packs.py` has upgraded a cluster from the programs of a00d642e and of ca719e0c, one server at a time.
+Tests that damaged `.blob` files now damage packs. `test_content_packs.py` has upgraded a cluster from the programs of a00d642e and of ca719e0c, one server at a time.

@@ -76,7 +76,7 @@ On Debian's 6.1 under QEMU, 15 cases of the tests below passed and none failed b
 - We took a long write for over once its last part was *sent*. Under load a part came late and was sent again, after the file had been closed to jobs, and 8 runs of 24 ended short. It now takes the verdict.
 - On a shared host only root's mount is probed, and another user's keeper waited for its own probe for ever. SQLite in WAL mode hung.
 
-Tests: `test_mount_publishing.py`, `test_jobs_and_mappers.py`, `test_shared_host_stores.py`, `test_mount_reading.py` and `test_jobs_after_the_mount.py` in `tests/system`. Most run a second time with
+Tests: `test_mount_publishing.py`, `test_jobs_and_mappers.py`, `test_shared_host_dirty_pages.py`, `test_mount_reading.py` and `test_jobs_after_the_mount.py` in `tests/system`. Most run a second time with
 `programs/old_fuse.c`, which takes the waiting out of `sync_file_range`.
 
 ## A second reading

@@ -45,4 +45,4 @@ It checked the dependency and the proof about `.nfsNUMBER`, and ran `ps`, `top`,
 
 Nothing for a program that does not look. One who does costs the other a new checkpoint at its next guess, and a link in `fd` or `cwd` takes one question to the supervisor. Not timed.
 
-Tests: `tests/system/test_proc_of_other_processes.py`, and the former expected failures of those ids.
+Tests: `tests/system/processes/test_proc_of_other_processes.py`, and the former expected failures of those ids.

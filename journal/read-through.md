@@ -4,7 +4,7 @@
 twins. But those make the calls that their authors thought of, with small files, from a shell's usual descriptors. So
 somebody who had written none of it read the runtime, the job, the supervisor, the mount, the cluster, the simulators
 and the audit line by line. Each suspicion was first made to fail against the same script on local disk; the cases are
-in `tests/system/test_corners.py`.
+in `tests/system/jobs/test_rare_uses_of_common_calls.py`.
 
 Nearly all that was wrong answered to one of four questions.
 

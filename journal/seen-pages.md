@@ -25,4 +25,4 @@ The guess is now the stream's own expected version, or one that cannot hold.
 **Cost.** One guess in each batch of such pages, and a hash of each page that is filled while the file is open for reading and writing. The table holds 262,144 pages of a file, and is emptied when full.
 A page that it has forgotten is refused once anybody else has written. Two machines that store to one page now get `EIO`, even where the last to save would have been right.
 
-**Tests.** `tests/system/test_unseen_bytes.py` makes the clash with a cut link, so it needs no race. On the release before, the colleague's record was lost in all four cases. LMDB's tests had been skipped for want of its library, and pass.
+**Tests.** `tests/system/mmap/test_pages_over_unseen_bytes.py` makes the clash with a cut link, so it needs no race. On the release before, the colleague's record was lost in all four cases. LMDB's tests had been skipped for want of its library, and pass.

@@ -18,4 +18,4 @@ the signal also comes when the thread that started the helper ends.
 until a listing shows nobody new. If 32 rounds do not get there, the lock stays noted, and is looked for again after 5 s. Keeping it for as long as the old mount is in use would need no search, but one shell that stands in
 the dead mount would then cost every change a walk through `/proc`. A job that rejoins gets the same rounds, but is not ended if they run out.
 
-**Tests.** `tests/system/test_mount_stopping.py`.
+**Tests.** `tests/system/mount/test_mount_stopping.py`.

@@ -45,7 +45,7 @@ Both would have been new hangs, since `ahead run` used to stop whatever the comm
 
 A command that is in a call on the mount stops only when the call returns, as it does without `ahead`. In an outage, Ctrl-Z under `--wait` therefore gives no prompt any more. Ctrl-C does.
 
-A comparison with the release before, at a real prompt, found four more. `tests/system/test_stops_of_a_jobs_groups.py` has them.
+A comparison with the release before, at a real prompt, found four more. `tests/system/terminals/test_stops_of_a_jobs_groups.py` has them.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -15,4 +15,4 @@ It is only for a terminal, and one at a time. A socket's signal can follow from 
 
 **The cost.** After a rollback, the signal's `si_code` is `SI_USER` and not `SI_KERNEL`. With no relay, input that was signalled before the checkpoint and is still unread is signalled once more.
 
-**Tests.** `tests/system/test_terminal_owner.py`.
+**Tests.** `tests/system/terminals/test_terminal_owner.py`.

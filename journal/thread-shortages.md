@@ -33,4 +33,4 @@ A server that is told to stop while it waits exits at once with status 1. That i
 - jemalloc looks `pthread_create` up by itself, for its background threads.
 - etcd dies if it cannot start a thread. Its server starts it again when it can.
 
-`tests/system/test_server_threads.py` has four cases, and all four failed before.
+`tests/system/cluster/test_server_threads.py` has four cases, and all four failed before.

@@ -68,4 +68,4 @@ bash with job control, Python's `multiprocessing` and `asyncio`, Perl, Java, Nod
 | chan4 | Without `ptrace`, pending signals lose their count | Tried: with no checkpoints the test passed, and 20 compiles over 60 ms took 6.8 s where they take 1.0. The process could hand its signals over itself, but not while it is stopped or between the kernel and its handler, so that was not built |
 | k17 | An outsider waits for a later thread's mutex | Every relay would have to keep its threads. Not tried |
 
-No cost was timed. Tests: the former expected failures, and two new ones in `tests/system/test_outsiders_signals.py`.
+No cost was timed. Tests: the former expected failures, and two new ones in `tests/system/processes/test_outsiders_signals.py`.

@@ -4,7 +4,7 @@ import signal
 import threading
 
 import pytest
-from harness import Defect, Lab
+from harness import PROGRAMS, Defect, Lab, local
 from harness.outage import LabBesideOutage
 
 pytest_plugins = ["harness.durations", "pytester"]
@@ -33,15 +33,22 @@ def lab_options(test):
 def lab(request):
     """One server, unless the test is marked as in @pytest.mark.lab(servers=3).
 
-    Clients take read leases if the mark says leases=True. If it says nothing, they do with AHEAD_LEASES=on in the environment.
+    Clients take read leases, unless the mark says leases=False. If it says nothing, AHEAD_LEASES=off in the environment turns
+    them off, and AHEAD_VM=1 gives the clients a virtual machine's defaults.
     With AHEAD_GROUP_DOWN=on, or the mark's group_down=True, a lab of one server has a second group, which is down."""
     options = lab_options(request.node)
     is_single = options.get("servers", 1) == 1
     kind = LabBesideOutage if options.pop("group_down", os.environ.get("AHEAD_GROUP_DOWN") == "on" and is_single) else Lab
     if "leases" not in options:
-        options["leases"] = options["outages_outlast_leases"] = os.environ.get("AHEAD_LEASES") == "on"
+        options["is_virtual"] = os.environ.get("AHEAD_VM") == "1"
+        options["leases"] = os.environ.get("AHEAD_LEASES") != "off"
+        options["outages_outlast_leases"] = options["leases"] and not options["is_virtual"]
     seconds = options.pop("seconds", 240)
+    preload = options.pop("preload", None)
     with kind(**options) as started:
+        if preload:
+            local(f"cc -shared -fPIC -o preload.so {PROGRAMS / preload}", started.scratch)
+            started.launcher = ["env", f"LD_PRELOAD={started.scratch}/preload.so"]
         # Nothing else frees a test that hangs inside a call on the mount.
         watchdog = threading.Timer(seconds, started.down)
         watchdog.start()
@@ -55,7 +62,7 @@ def lab(request):
 
 
 def pytest_configure(config):
-    config.addinivalue_line("markers", "both_ways: given to every test whose lab takes read leases or not as AHEAD_LEASES says")
+    config.addinivalue_line("markers", "both_ways: given to every test whose lab follows AHEAD_LEASES and AHEAD_VM")
 
 
 def pytest_addoption(parser):

@@ -20,4 +20,4 @@ which would otherwise turn `ESTALE` into `EPERM`. That last case was read, and n
 
 **What remains.** If the daemon cannot see the call, or another program's `fstat` of the removed file reaches the kernel in between, the link can still give `ENOENT`. Both are from reading the code.
 
-**Test.** `tests/system/test_links_to_removed_files.py`. Six of the twelve cases with a replacer failed before.
+**Test.** `tests/system/files/test_links_to_removed_files.py`. Six of the twelve cases with a replacer failed before.

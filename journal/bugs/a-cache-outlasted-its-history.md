@@ -20,4 +20,4 @@ earlier release is emptied once. A client whose cache has other volumes starts a
 ten round trips if one is down. A client that is cut off for over 4,096 terms must be restarted.
 
 **Test.** `test_cache_identity.py` (the first three), and `test_a_restarted_client_reads_what_is_saved_after_a_new_founding`
-in `test_new_foundings.py`.
+in `test_bootstrap_after_lost_disks.py`.

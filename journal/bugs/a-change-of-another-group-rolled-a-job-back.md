@@ -16,4 +16,4 @@ rolls back its batch and those before it.
 
 **Cost.** Those batches are a few bytes longer, by a tagged field that older servers skip.
 
-**Test.** `test_nor_is_one_that_tried_long_ago_to_give_a_file_to_a_group` in `tests/system/test_changed_groups.py`.
+**Test.** `test_nor_is_one_that_tried_long_ago_to_give_a_file_to_a_group` in `tests/system/security/test_changed_groups.py`.

@@ -19,4 +19,4 @@ can tell it nothing more. So a server whose machine is paused with its steady cl
 seconds takes one more round trip, as may the first after a failover. A handled signal gives EIO there, since EINTR would say that nothing was changed.
 
 **Test.** `test_a_caller_can_be_killed_with_its_change_on_the_way_which_is_then_never_made` and the two after it, in
-`tests/system/test_mount_outages.py`.
+`tests/system/mount/test_mount_outages.py`.

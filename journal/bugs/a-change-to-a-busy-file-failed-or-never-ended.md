@@ -20,4 +20,4 @@ volumes below it.
 
 **Cost.** Such a call waits for a round trip, as it did on the mount. It was not timed.
 
-**Test.** `tests/system/test_busy_files.py`, and `test_a_copy_within_a_file_outlasts_a_restart`.
+**Test.** `tests/system/rollback/test_busy_files.py`, and `test_a_copy_within_a_file_outlasts_a_restart`.

@@ -12,6 +12,6 @@ time of that root, through a client whose copy of it is stale or missing. Neithe
 **Fix.** `Share::fresh_name` asks a root's own volume for its inode afresh, which reports the read there. That came with the change that keeps a first
 look-up from waiting for another volume. A job needs nothing: it guesses a root's attributes apart from its name.
 
-**Test.** `tests/system/test_looks_at_a_volumes_root.py`.
+**Test.** `tests/system/volumes/test_stat_of_a_volumes_root.py`.
 
 **Wrong guesses.** That any client would show it. One with a current copy guesses, and the guess is noted.

@@ -6,7 +6,7 @@ Found by: a tester of the clients
 **How it showed.** A program wrote 900 KB on the mount and kept the file open. `ahead clone` then succeeded, and the clone's file was empty. With a larger write,
 `ahead export` failed, since the file changed under it.
 
-**Cause.** The mount saves in the background, and these commands ask the servers themselves. [Jobs](../../tests/system/test_jobs_after_the_mount.py) had been made to wait, but they had not.
+**Cause.** The mount saves in the background, and these commands ask the servers themselves. [Jobs](../../tests/system/files/test_jobs_after_the_mount.py) had been made to wait, but they had not.
 
 **Fix.** The daemon holds such a command's requests for a tree until the writes that its mount had taken for that volume, when the command connected, have been judged.
 The first fix was a `syncfs` of the mount. That used up the kernel's one report of a lost write, so a later `sync -f` succeeded, and it waited unkillably for other volumes (vserv1).

@@ -20,4 +20,4 @@ Whatever else a call of its leaves held is waited for before that call returns.
 
 **Cost.** A round trip at such a call, and a few for each change that is made under an `fcntl` lock on an inherited descriptor.
 
-**Test.** `tests/system/test_visible_closes.py`.
+**Test.** `tests/system/local_disk/test_visible_closes.py`.

@@ -11,4 +11,4 @@ Found by: a tester of the fix for bfiles4, which had brought it
 
 **Cost.** None.
 
-**Test.** `test_a_close_ends_the_locks_whatever_flags_the_file_was_opened_with` in `tests/system/test_mount_killed_callers.py`.
+**Test.** `test_a_close_ends_the_locks_whatever_flags_the_file_was_opened_with` in `tests/system/mount/test_mount_killed_callers.py`.

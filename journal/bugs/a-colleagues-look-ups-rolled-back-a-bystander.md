@@ -16,5 +16,5 @@ bounded memory some such limit must exist, and it errs on the safe side.
 
 **Cost.** Up to 32 MiB more for a busy volume.
 
-**Test.** `test_a_colleagues_looks_at_other_names_roll_nobody_back` and the one after it, in `tests/system/test_bystanders.py`. What is left has an expected
+**Test.** `test_a_colleagues_looks_at_other_names_roll_nobody_back` and the one after it, in `tests/system/rollback/test_needless_rollbacks.py`. What is left has an expected
 failure, `ReadTimes.AColleaguesReadsOfMillionsOfOtherFilesDoNotCount`.

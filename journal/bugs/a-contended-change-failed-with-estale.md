@@ -13,4 +13,4 @@ has the folder above locked. Only renames tried again.
 
 **Cost.** Round trips, in that case only.
 
-**Test.** `tests/system/test_contended_folders.py`.
+**Test.** `tests/system/rollback/test_contended_folders.py`.

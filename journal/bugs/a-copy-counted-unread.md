@@ -20,4 +20,4 @@ follow, and the files that the lender wrote meanwhile are left to the first swee
 release do not, so their damage stops the move.
 
 **Test.** `test_a_move_does_not_turn_a_flipped_bit_that_could_be_mended_into_a_loss`; the last two tests of
-`test_store_copies.py`.
+`test_database_copies.py`.

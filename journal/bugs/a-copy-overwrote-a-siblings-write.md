@@ -17,4 +17,4 @@ For a while `copy_file_range` went that way too, which showed both with a plain 
 
 **Cost.** Those who share the descriptor wait for the copy's few round trips.
 
-**Test.** `test_a_copy_from_an_inherited_file_overwrites_no_siblings_write` and the five after it, in `tests/system/test_rare_file_calls.py`.
+**Test.** `test_a_copy_from_an_inherited_file_overwrites_no_siblings_write` and the five after it, in `tests/system/files/test_rare_file_calls.py`.

@@ -13,6 +13,6 @@ cycles. The supervisor needs that lock to discard checkpoints, and has no preced
 **Fix.** None yet. Give the cap a queue of its own, and wake only as many as there is room for. Let the supervisor go first for the job's lock.
 
 **Test.** `test_a_crowd_at_the_cap_waits_without_spinning`, in
-`tests/system/test_crowds_at_the_cap.py`.
+`tests/system/jobs/test_crowds_at_the_cap.py`.
 
 **Wrong guesses.** A comparison of processor times, as the job's parent sees them, passed four times of four. The test now compares elapsed times, so it is marked as a race.

@@ -17,4 +17,4 @@ limit too.
 **Cost.** Two system calls for each connection. A server with several volumes and a low limit takes fewer clients,
 though never fewer than half its limit would allow.
 
-**Test.** `tests/system/test_server_descriptors.py`.
+**Test.** `tests/system/cluster/test_server_descriptors.py`.

@@ -13,6 +13,6 @@ between mounting and serving.
 
 **Cost.** None.
 
-**Test.** `test_a_daemon_whose_folder_is_below_its_mount_starts_or_says_why_not` in `tests/system/test_clients_paths.py`.
+**Test.** `test_a_daemon_whose_folder_is_below_its_mount_starts_or_says_why_not` in `tests/system/operating/test_clients_paths.py`.
 
 **Wrong guesses.** Trailing slashes, symlinks, spaces, commas and long names in either setting work.

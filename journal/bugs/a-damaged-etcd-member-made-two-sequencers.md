@@ -19,5 +19,5 @@ epoch than its member does.
 **Cost.** A failover takes two more reads of etcd. With one server of three down and another's member damaged in a way
 that no checksum shows, no new sequencer is chosen until the first is back.
 
-**Test.** `test_one_flipped_bit_in_one_etcd_member_loses_no_saved_write` in `test_store_copies.py`;
+**Test.** `test_one_flipped_bit_in_one_etcd_member_loses_no_saved_write` in `test_database_copies.py`;
 `test_damaged_etcd.py`.

@@ -12,4 +12,4 @@ that any program of the dead client read under its leases until they ran out, an
 
 **Fix.** None yet. The new daemon would have to report the dead one's uses of its leases.
 
-**Test.** `tests/system/test_leases_of_a_dead_daemon.py`. It passes by chance if the job stands still until the last term has ended.
+**Test.** `tests/system/restarts/test_leases_of_a_dead_daemon.py`. It passes by chance if the job stands still until the last term has ended.

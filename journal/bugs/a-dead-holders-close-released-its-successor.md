@@ -15,4 +15,4 @@ is done.
 **Cost.** A try for a lock can wait for a close on the same client.
 
 **Test.** `test_a_killed_holders_close_does_not_release_its_successors_lock` in
-`tests/system/test_mount_killed_callers.py`.
+`tests/system/mount/test_mount_killed_callers.py`.

@@ -13,7 +13,7 @@ is in its volume's log or never will be, so the next holder cannot get ahead of 
 **Cost.** None.
 
 **Test.** `test_a_killed_jobs_lock_passes_on_while_another_group_is_down` and `test_a_lock_around_a_killed_job_passes_on_while_another_group_is_down`
-in `tests/system/test_work_beside_a_group_down.py`.
+in `tests/system/volumes/test_work_beside_a_group_down.py`.
 
 **Wrong guesses.** That the open batches could simply be failed and the stream ended. The servers must remember the stream until its `$TMPDIR` has
 been recovered.

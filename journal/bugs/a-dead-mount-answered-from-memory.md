@@ -13,4 +13,4 @@ so the rollback looked at it again, and found another device than the new mount'
 
 **Cost.** After a restart, each `fstat` of an inherited file asks the servers.
 
-**Test.** `tests/system/test_descriptors_of_a_dead_mount.py`.
+**Test.** `tests/system/restarts/test_descriptors_of_a_dead_mount.py`.

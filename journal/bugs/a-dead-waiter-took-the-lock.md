@@ -14,5 +14,5 @@ killed, and its close then releases all.
 
 **Cost.** None.
 
-**Test.** `test_a_waiter_that_was_killed_does_not_get_the_lock` in `tests/system/test_mount_killed_callers.py`. Also
+**Test.** `test_a_waiter_that_was_killed_does_not_get_the_lock` in `tests/system/mount/test_mount_killed_callers.py`. Also
 `test_a_lock_whose_call_was_interrupted_is_not_held`.

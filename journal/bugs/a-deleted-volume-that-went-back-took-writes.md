@@ -11,7 +11,7 @@ changes give `EROFS`. The question is repeated each second while a deleted volum
 
 **Cost.** A member of the share's row and an order, in version 12. A volume that is being emptied refuses writes too.
 
-**Test.** `test_a_volume_that_has_gone_back_past_its_deletion_takes_writes_only_with_a_name` in `tests/system/test_volume_identities.py`.
+**Test.** `test_a_volume_that_has_gone_back_past_its_deletion_takes_writes_only_with_a_name` in `tests/system/volumes/test_volume_identities.py`.
 
 **Wrong guesses.** That the table could decide, or that the root could be sealed again. The volume above may go back too, then or later, and the
 volume then has its name and must work.

@@ -16,4 +16,4 @@ harmless counts as SIGKILL.
 **Cost.** None.
 
 **Test.** `test_a_writer_can_be_killed_when_its_volume_has_been_down_for_a_while` and
-`test_a_process_that_a_signal_ends_does_not_wait_for_its_writes` in `tests/system/test_mount_outages.py`.
+`test_a_process_that_a_signal_ends_does_not_wait_for_its_writes` in `tests/system/mount/test_mount_outages.py`.

@@ -13,4 +13,4 @@ every use of it.
 
 **Cost.** The job ends where one process did. A run that waited would have gone on.
 
-**Test.** `test_a_process_that_cannot_be_brought_back_does_not_seem_to_have_failed` in `tests/system/test_job_limits.py`.
+**Test.** `test_a_process_that_cannot_be_brought_back_does_not_seem_to_have_failed` in `tests/system/jobs/test_job_limits.py`.

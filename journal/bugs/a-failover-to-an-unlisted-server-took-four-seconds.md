@@ -12,4 +12,4 @@ also starts from the root volume's present sequencer.
 
 **Cost.** None.
 
-**Test.** `test_a_failover_to_a_server_that_has_replaced_another_stalls_clients_for_under_two_seconds` in `tests/system/test_finding_servers.py`.
+**Test.** `test_a_failover_to_a_server_that_has_replaced_another_stalls_clients_for_under_two_seconds` in `tests/system/cluster/test_finding_servers.py`.

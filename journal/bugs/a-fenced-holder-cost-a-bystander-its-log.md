@@ -14,4 +14,4 @@ So does every `fsync`, which answers for the whole file. The first form of this 
 
 **Cost.** A round trip whenever writers under different locks take turns at one file of one mount: 400 such lines at 60 ms took 6.1 s, and 1.3 s before.
 
-**Test.** `test_a_fenced_holder_of_another_files_lock_costs_a_bystander_no_line` and the test after it, in `tests/system/test_mount_logs.py`.
+**Test.** `test_a_fenced_holder_of_another_files_lock_costs_a_bystander_no_line` and the test after it, in `tests/system/mount/test_mount_logs.py`.

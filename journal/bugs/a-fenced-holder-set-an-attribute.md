@@ -11,4 +11,4 @@ Found by: the review that listed the bugs
 
 **Cost.** None.
 
-**Test.** `test_a_fenced_holder_changes_no_extended_attribute` in `tests/system/test_mount_killed_callers.py`.
+**Test.** `test_a_fenced_holder_changes_no_extended_attribute` in `tests/system/mount/test_mount_killed_callers.py`.

@@ -17,4 +17,4 @@ On a shared host, a plain program that turns into another user has another clien
 **Cost.** While any job has taken a lock, the daemon reads the ancestry of each process that changes something on the mount. An unlock after a write through the
 mount takes a round trip more.
 
-**Test.** `tests/system/test_fenced_jobs.py`.
+**Test.** `tests/system/locks/test_fenced_jobs.py`.

@@ -11,4 +11,4 @@ Found by: a tester of the core promises
 
 **Cost.** Up to two round trips for such a refusal. One that the cache can give costs nothing.
 
-**Test.** `test_a_job_may_use_the_folder_that_it_has_just_opened` in `tests/system/test_closed_folders.py`.
+**Test.** `test_a_job_may_use_the_folder_that_it_has_just_opened` in `tests/system/files/test_closed_folders.py`.

@@ -18,4 +18,4 @@ The runtime needed no change, and nothing is different until a write has been lo
 **Cost.** Only while such a file is open, and only for its writer's family. Each rename of a folder costs a job a rollback. If the file has several names, or was moved by a job or
 a colleague, or was opened through `/proc`, nobody knows where it is, and the rename of every folder of that volume fails.
 
-**Test.** `tests/system/test_mount_lost_writes.py`.
+**Test.** `tests/system/mount/test_mount_lost_writes.py`.

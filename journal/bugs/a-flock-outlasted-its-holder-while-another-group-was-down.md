@@ -12,7 +12,7 @@ whose holder had ended.
 
 **Cost.** A lock on a mapped file checks the open files with one batch for each volume, all at once.
 
-**Test.** `test_a_flock_is_free_once_its_holder_has_ended_while_another_group_is_down` in `tests/system/test_work_beside_a_group_down.py`.
+**Test.** `test_a_flock_is_free_once_its_holder_has_ended_while_another_group_is_down` in `tests/system/volumes/test_work_beside_a_group_down.py`.
 
 **Elsewhere.** The same question made the mount leave a killed writer's bytes behind, stop writing mappings back, skip healthy files at a database's
 lock, and start before a healthy volume's spool had been sent. Each now names its file. Two callers still ask about any volume, where that only makes

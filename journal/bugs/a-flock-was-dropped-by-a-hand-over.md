@@ -15,4 +15,4 @@ No fix for vfiles2 was tried: a parent's `wait` would have to follow the supervi
 
 **Cost.** That wait.
 
-**Test.** The three `test_a_flock_…` in `tests/system/test_files_of_plain_programs.py`, of which the last is an expected failure, and `test_an_fcntl_lock_is_kept_…`.
+**Test.** The three `test_a_flock_…` in `tests/system/jobs/test_files_of_plain_programs.py`, of which the last is an expected failure, and `test_an_fcntl_lock_is_kept_…`.

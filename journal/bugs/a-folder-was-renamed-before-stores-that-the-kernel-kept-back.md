@@ -12,6 +12,6 @@ A file's own `rename` was safe, since it takes the file's lock.
 
 **Cost.** A few more requests for each file below the folder that is open for reading and writing, on those kernels alone.
 
-**Test.** `test_a_folders_rename_comes_after_the_stores_that_an_old_kernel_keeps_back` in `tests/system/test_unseen_bytes.py`.
+**Test.** `test_a_folders_rename_comes_after_the_stores_that_an_old_kernel_keeps_back` in `tests/system/mmap/test_pages_over_unseen_bytes.py`.
 
 **Wrong guesses.** The suspicion named `fsync`, whose window is the time that its thread takes to wake. A truncation holds the pages for a whole round trip, and so needed no race.

@@ -30,6 +30,6 @@ up to 0.1 s late. A holder that waits inside a change of names holds the kernel'
 **What the first version broke.** A job takes a folder's lock both in the kernel and on the servers. With a descriptor that it had inherited, the mount then asked for the same lock,
 and they waited for each other. Such a lock is now left to the mount.
 
-**Test.** `tests/system/test_folder_locks.py`. Its last test is the expected failure.
+**Test.** `tests/system/locks/test_folder_locks.py`. Its last test is the expected failure.
 
 **Since then.** The lock is [claimed at the folder's open](../folder-locks.md), so any wait is inside `flock`, and no request or job waits for it.

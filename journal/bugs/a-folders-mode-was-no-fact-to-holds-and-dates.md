@@ -15,4 +15,4 @@ folder's mode has changed since the date. A `stat` of a folder counts as a use o
 **Cost.** A dated `mkdir`, `rmdir` or `chmod` takes one more round trip if a colleague has just run `stat` on the
 folder.
 
-**Test.** Three tests about folders in `tests/system/test_dates_and_holds.py`.
+**Test.** Three tests about folders in `tests/system/rollback/test_backdated_batches.py`.

@@ -21,7 +21,7 @@ before Linux 6.6 or on a shared host.
 
 **Cost.** Each read through such a descriptor goes to the daemon.
 
-**Test.** `test_a_follower_reads_what_the_log_holds_while_two_clients_append` in `tests/system/test_mount_logs.py`, whose case *r+b* is an expected failure.
+**Test.** `test_a_follower_reads_what_the_log_holds_while_two_clients_append` in `tests/system/mount/test_mount_logs.py`, whose case *r+b* is an expected failure.
 
 **Later.** Every writable descriptor became direct from Linux 6.6 on ([page-keeper](../page-keeper.md#readers)). Older kernels still have the bug: `test_an_append_is_not_shown_in_the_place_of_a_colleagues`
 hides the flag from the daemon, and is expected to fail. Direct descriptors there would refuse `mmap` to every file that is open for reading and writing, and so break SQLite, LMDB and linkers.

@@ -18,6 +18,6 @@ joins whatever founding it then finds, since another founder may have been first
 **Cost.** A founder that dies just after writing the log needs a new prefix too.
 
 **Test.** `test_a_group_that_has_lost_most_disks_is_founded_again_on_the_surviving_store` and
-`test_a_second_group_does_not_take_the_first_groups_log_for_its_own` in `tests/system/test_outside_etcd.py`.
+`test_a_second_group_does_not_take_the_first_groups_log_for_its_own` in `tests/system/cluster/test_outside_etcd.py`.
 
 **Wrong guesses.** We expected the newcomers to trim or overwrite the first group's log. They did not in 15 s.

@@ -12,4 +12,4 @@ A gateway's `remove_name` has a new `Walk`, and so no guess. That is from readin
 
 **Cost.** One guess in those batches.
 
-**Test.** `test_a_folder_that_a_colleague_moves_out_of_the_way_of_an_rmdir_keeps_its_names` in `tests/system/test_gateway_rivals.py`.
+**Test.** `test_a_folder_that_a_colleague_moves_out_of_the_way_of_an_rmdir_keeps_its_names` in `tests/system/mount/test_gateway_rivals.py`.

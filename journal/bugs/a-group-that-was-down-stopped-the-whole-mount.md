@@ -19,4 +19,4 @@ until the daemon answers, so the only way to free it is to fail a rename that ma
 **Cost.** Unsaved writes can pass 64 MiB by 8 MiB for each volume. In an outage, the first such lock waits some seconds, and a file of another
 volume that only unrelated processes have open is refreshed as any open file is, and not by the lock.
 
-**Test.** `tests/system/test_mount_with_a_group_down.py`, where the two open cases are expected failures.
+**Test.** `tests/system/volumes/test_mount_with_a_group_down.py`, where the two open cases are expected failures.

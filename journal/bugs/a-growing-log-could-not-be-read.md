@@ -15,4 +15,4 @@ changing.
 
 **Cost.** In a job, a round trip to tell the sequencer of such a read.
 
-**Test.** `test_a_log_can_be_read_while_a_colleague_appends_to_it` in `tests/system/test_mount_reading.py`.
+**Test.** `test_a_log_can_be_read_while_a_colleague_appends_to_it` in `tests/system/mount/test_mount_reading.py`.

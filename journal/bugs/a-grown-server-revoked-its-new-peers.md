@@ -15,4 +15,4 @@ the new group, from each store and from the table.
 
 **Cost.** None.
 
-**Test.** The last of `tests/system/test_revoking_servers.py`.
+**Test.** The last of `tests/system/security/test_revoking_servers.py`.

@@ -11,4 +11,4 @@ Found by: a tester of the fix for score6
 
 **Cost.** None.
 
-**Test.** `test_a_guest_may_set_an_attribute_of_a_folder_above_a_volume` in `tests/system/test_xattrs.py`.
+**Test.** `test_a_guest_may_set_an_attribute_of_a_folder_above_a_volume` in `tests/system/files/test_xattrs.py`.

@@ -11,4 +11,4 @@ Found by: a tester of the clients
 
 **Cost.** Such an `fstat` takes a round trip. A file that was opened for reading while it was being run has a node of all users, and is still asked about as the caller.
 
-**Test.** `tests/system/test_shared_host_descriptors.py`.
+**Test.** `tests/system/shared_host/test_shared_host_descriptors.py`.

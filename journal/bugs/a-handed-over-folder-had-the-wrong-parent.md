@@ -11,4 +11,4 @@ Found by: a tester of the client
 
 **Cost.** A walk up the folder's path for each folder that is handed over.
 
-**Test.** `tests/system/test_handed_over_folders.py`.
+**Test.** `tests/system/files/test_handed_over_folders.py`.

@@ -20,6 +20,6 @@ client was ruled out: its inode numbers and streams are leased to the old one.
 **Cost.** Two `stat` calls for each such call on a shared host. That user's open files and jobs fail. The new client starts with an empty cache in
 `replacements/`, since the old one still has its folder, and the next daemon removes that. The spool and the notes of jobs and locks stay in place.
 
-**Test.** `test_a_hosts_renewed_credentials_decide_whom_it_acts_for_from_its_next_connection` in `tests/system/test_reissued_credentials.py`.
+**Test.** `test_a_hosts_renewed_credentials_decide_whom_it_acts_for_from_its_next_connection` in `tests/system/security/test_reissued_credentials.py`.
 
 **Wrong guesses.** We expected a dead client of root's to stop the other users too. It does not. A user's own renewal with other `--ids` groups works.

@@ -13,4 +13,4 @@ as safe as the lapse was: the stalled volume answers no guess until that batch i
 
 **Cost.** None.
 
-**Test.** `test_a_group_whose_disk_hangs_delays_writers_in_other_groups_for_a_second_at_most` in `tests/system/test_work_beside_a_group_down.py`.
+**Test.** `test_a_group_whose_disk_hangs_delays_writers_in_other_groups_for_a_second_at_most` in `tests/system/volumes/test_work_beside_a_group_down.py`.

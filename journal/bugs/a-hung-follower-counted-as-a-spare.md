@@ -15,6 +15,6 @@ everywhere must not end a majority. `/health` does not show it yet.
 **Cost.** None.
 
 **Test.** `test_a_follower_whose_disk_hangs_is_no_spare`, in
-`tests/system/test_frozen_disks.py`.
+`tests/system/server_disks/test_frozen_disks.py`.
 
 **Wrong guesses.** With a single freeze the test passed once in five runs under load, for a reason that was not traced. It now freezes up to four times.

@@ -11,4 +11,4 @@ Found by: a tester of the fix for sclient1, which had brought it
 
 **Cost.** In that time the job's other processes can overtake those writes, as they all could before.
 
-**Test.** `test_a_jobs_long_write_stays_whole_while_the_mount_and_a_sibling_use_the_file` in `tests/system/test_jobs_after_the_mount.py`.
+**Test.** `test_a_jobs_long_write_stays_whole_while_the_mount_and_a_sibling_use_the_file` in `tests/system/files/test_jobs_after_the_mount.py`.

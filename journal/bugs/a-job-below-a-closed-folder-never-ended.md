@@ -12,4 +12,4 @@ neither listed nor searched as the client last knew it, as on the mount, and giv
 
 **Cost.** None elsewhere.
 
-**Test.** `test_a_job_finds_its_way_up_through_a_closed_folder_of_its_own` and the next in `tests/system/test_closed_folders.py`.
+**Test.** `test_a_job_finds_its_way_up_through_a_closed_folder_of_its_own` and the next in `tests/system/files/test_closed_folders.py`.

@@ -11,4 +11,4 @@ Found by: a tester of the clients
 
 **Cost.** Only such appends are slower.
 
-**Test.** `test_another_users_job_can_append_to_the_log_that_it_was_handed` in `tests/system/test_shared_host_descriptors.py`.
+**Test.** `test_another_users_job_can_append_to_the_log_that_it_was_handed` in `tests/system/shared_host/test_shared_host_descriptors.py`.

@@ -16,4 +16,4 @@ Found by: a tester of the fix for [an ignored Ctrl-Z](control-z-suspended-a-job-
 
 **Wrong guess.** That the first test failed every time. The command was sometimes stopped before `ahead` looked, and a strict mark then failed CI. It now takes its time.
 
-**Test.** `tests/system/test_commands_that_stop_with_their_child.py`.
+**Test.** `tests/system/terminals/test_commands_that_stop_with_their_child.py`.

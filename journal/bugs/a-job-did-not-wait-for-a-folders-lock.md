@@ -19,6 +19,6 @@ Holding back batches would not be enough, since a job also reads under leases, w
 **Other ways.** One request on the mount before each job would need no new code in the daemon. But every start would then depend on the mount's queue, and a frozen daemon would hang a login shell, which now gives up after 10 s.
 Looking only at the job's own descriptors would miss `flock -o` and Python's `subprocess`.
 
-**Test.** `tests/system/test_jobs_under_a_folders_lock.py`. Its last test is the expected failure.
+**Test.** `tests/system/locks/test_jobs_under_a_folders_lock.py`. Its last test is the expected failure.
 
 **Since then.** The lock is [claimed at the folder's open](../folder-locks.md), so any wait is inside `flock`, and no request or job waits for it.

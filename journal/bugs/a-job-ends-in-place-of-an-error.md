@@ -16,6 +16,6 @@ each write. A store has no call to fail. Its error would have to be kept for the
 
 **Cost.** None.
 
-**Test.** `tests/system/test_errors_without_a_call.py`, expected to fail.
+**Test.** `tests/system/jobs/test_errors_without_a_call.py`, expected to fail.
 
 **Since fixed.** The case of the mapping: `msync` gives the error, and a loss of which it has told no longer sets the status.

@@ -11,4 +11,4 @@ Found by: a reading of the known deviations
 
 **Cost.** A round trip for each later `fstat` of standard output, in a job that has opened any file that it uses through the mount. Two more for an `F_GETLK` that finds an outsider's lock.
 
-**Test.** `test_the_size_of_standard_output_counts_what_a_colleague_had_added_by_the_last_open_or_lock` and the next, in `tests/system/test_file_deviations.py`.
+**Test.** `test_the_size_of_standard_output_counts_what_a_colleague_had_added_by_the_last_open_or_lock` and the next, in `tests/system/files/test_file_deviations.py`.

@@ -14,4 +14,4 @@ The supervisor could tell in a job that runs ahead, but after a `bg` its late `S
 
 **Fix.** The command's parent [continues `ahead run`](../stopping-with-the-command.md) as soon as the command runs, and the waker is gone. Under `--wait` that parent is one more idle process.
 
-**Test.** `tests/system/test_pauses_after_an_ignored_stop.py`.
+**Test.** `tests/system/terminals/test_pauses_after_an_ignored_stop.py`.

@@ -16,4 +16,4 @@ It is one user's matter. On a shared host another user's job still sees those wr
 
 **Cost.** Such a job waits until those writes are saved. While a job runs, the first write of each of the mount's batches waits for the client's thread.
 
-**Test.** `tests/system/test_jobs_after_the_mount.py`.
+**Test.** `tests/system/files/test_jobs_after_the_mount.py`.

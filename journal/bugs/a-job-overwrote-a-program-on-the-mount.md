@@ -12,4 +12,4 @@ to open for writing waits, and asks the kernel. A program that starts after that
 
 **Cost.** A system call for each program that starts on the mount, and for each such open.
 
-**Test.** `test_a_job_cannot_write_to_a_program_that_runs_on_the_mount` in `tests/system/test_files_of_plain_programs.py`.
+**Test.** `test_a_job_cannot_write_to_a_program_that_runs_on_the_mount` in `tests/system/jobs/test_files_of_plain_programs.py`.

@@ -19,4 +19,4 @@ the servers, before the lock is freed and the parent told; and that would not he
 
 **Cost.** A lock on a description that has been handed over is the mount's, and waits.
 
-**Test.** `test_the_job_does_not_overwrite_what_a_plain_program_wrote_to_a_file_with_a_lock` and the next, in `tests/system/test_files_of_plain_programs.py`.
+**Test.** `test_the_job_does_not_overwrite_what_a_plain_program_wrote_to_a_file_with_a_lock` and the next, in `tests/system/jobs/test_files_of_plain_programs.py`.

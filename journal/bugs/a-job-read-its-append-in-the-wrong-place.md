@@ -12,4 +12,4 @@ So two jobs could each find their own claim first.
 
 **Cost.** That guess, and a rollback if somebody else has changed the file.
 
-**Test.** `test_a_job_reads_its_append_where_it_landed` in `tests/system/test_offsets.py`.
+**Test.** `test_a_job_reads_its_append_where_it_landed` in `tests/system/files/test_offsets.py`.

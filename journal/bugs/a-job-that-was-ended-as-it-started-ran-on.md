@@ -15,4 +15,4 @@ children are signalled, so one of the two always tells.
 
 **Cost.** None.
 
-**Test.** `tests/system/test_jobs_ended_at_their_start.py`.
+**Test.** `tests/system/jobs/test_jobs_ended_at_their_start.py`.

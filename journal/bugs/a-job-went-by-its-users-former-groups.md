@@ -20,4 +20,4 @@ The client could not just fail those batches itself, since one that was on its w
 **Cost.** Two added fields in `Batch`, which an older server ignores. On a shared host, a process whose group is not its user's primary one
 confirms the folder before each file that it makes on the mount.
 
-**Test.** `test_a_job_goes_by_the_groups_that_its_user_has_when_the_link_is_back` in `test_found_by_history.py`, and `test_changed_groups.py`.
+**Test.** `test_a_job_goes_by_the_groups_that_its_user_has_when_the_link_is_back` in `test_regressions_from_recorded_histories.py`, and `test_changed_groups.py`.

@@ -13,4 +13,4 @@ had open.
 
 **Cost.** While jobs run, each lock on the mount reads its taker's ancestry.
 
-**Test.** `test_a_job_is_fenced_when_it_loses_a_lock_on_a_file_that_a_plain_program_had` in `tests/system/test_fenced_jobs.py`.
+**Test.** `test_a_job_is_fenced_when_it_loses_a_lock_on_a_file_that_a_plain_program_had` in `tests/system/locks/test_fenced_jobs.py`.

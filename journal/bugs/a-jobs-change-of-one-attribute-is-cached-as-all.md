@@ -14,6 +14,6 @@ It caches them under the file's true new version, so no guess ever finds them wr
 
 **Cost.** The next read of that file's attributes asks the servers, as it does after any other unguessed change.
 
-**Test.** `tests/system/test_cached_attribute_changes.py`.
+**Test.** `tests/system/rollback/test_cached_attribute_changes.py`.
 
 **Wrong guesses.** That the job's overlay held the change. An unguessed change has no plan, and so never gets there.

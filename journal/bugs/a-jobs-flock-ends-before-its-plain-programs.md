@@ -18,4 +18,4 @@ Handing over the description [was tried](a-job-overwrote-its-plain-programs-writ
 
 **Cost.** The supervisor looks every 50 ms while such a child lives, so the lock can end that much later than its last close.
 
-**Test.** `tests/system/test_locks_and_plain_programs.py`, whose last test is an expected failure.
+**Test.** `tests/system/locks/test_locks_and_plain_programs.py`, whose last test is an expected failure.

@@ -13,6 +13,6 @@ program. With nothing to confirm, as under a lease or by descriptor, it meets th
 
 **Cost.** None.
 
-**Test.** `tests/system/test_free_space_through_faults.py`.
+**Test.** `tests/system/restarts/test_free_space_through_faults.py`.
 
 **Wrong guesses.** That only a later volume had it. The root volume has it too.

@@ -10,4 +10,4 @@ It took 4 of 36 foundings under random kills. Nothing is lost. 0.3.0 serves.
 
 **Fix.** None yet. The founder could save the id before it proposes it.
 
-**Test.** `tests/system/test_interrupted_foundings.py`.
+**Test.** `tests/system/cluster/test_interrupted_bootstraps.py`.

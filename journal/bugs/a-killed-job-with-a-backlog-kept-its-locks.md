@@ -12,6 +12,6 @@ sees the close, and `free_locks_once_quiet` never runs.
 **Fix.** A paused `PlainSocket` waits for a hang-up, and then closes unless its next message is admitted. The job loses only a tail of its batches.
 Reading the rest instead would let a user pass his budget by connecting again and again.
 
-**Test.** `test_a_killed_jobs_lock_passes_on_however_much_it_has_waiting_for_another_group` in `tests/system/test_jobs_that_need_a_group_down.py`.
+**Test.** `test_a_killed_jobs_lock_passes_on_however_much_it_has_waiting_for_another_group` in `tests/system/volumes/test_jobs_that_need_a_group_down.py`.
 
 **Wrong guesses.** That writing the 200 MiB to the volume that is down would show it. That passed, probably because the job stops sending after 2 s.

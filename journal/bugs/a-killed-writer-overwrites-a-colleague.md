@@ -15,4 +15,4 @@ is let go only once its batches are past their date. The daemon sends expired wr
 has changed any part of the file, and whoever shares its descriptor gets EIO. Clients that overwrite one file together, behind a queue of more than two
 seconds, send their queues again a few times. `Batch::expires` gains a file and a version. With servers before version 8 the bug remains.
 
-**Test.** `test_the_writes_of_a_process_killed_in_a_cut_do_not_land_over_a_colleagues` and the three after it, in `tests/system/test_mount_outages.py`.
+**Test.** `test_the_writes_of_a_process_killed_in_a_cut_do_not_land_over_a_colleagues` and the three after it, in `tests/system/mount/test_mount_outages.py`.

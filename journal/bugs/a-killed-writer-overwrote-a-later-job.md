@@ -14,4 +14,4 @@ writes have been judged. The rest of a long write is not kept back, since those 
 
 **Cost.** Such a job waits for those writes.
 
-**Test.** `test_the_writes_of_a_process_killed_in_a_cut_do_not_land_over_a_later_jobs` in `tests/system/test_mount_outages.py`.
+**Test.** `test_the_writes_of_a_process_killed_in_a_cut_do_not_land_over_a_later_jobs` in `tests/system/mount/test_mount_outages.py`.

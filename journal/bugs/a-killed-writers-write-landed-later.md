@@ -18,5 +18,5 @@ the servers do not answer.
 has [expired](a-change-on-its-way-could-not-be-killed.md). A killed process takes as long to end as its writes take to be saved.
 
 **Test.** `test_a_writer_that_was_killed_does_not_spoil_what_is_saved_afterwards` in
-`tests/system/test_mount_killed_callers.py`. Also `test_a_change_is_not_made_after_its_call_has_ended` and
+`tests/system/mount/test_mount_killed_callers.py`. Also `test_a_change_is_not_made_after_its_call_has_ended` and
 `test_a_change_that_begins_in_a_known_outage_can_be_killed_and_is_never_made`.

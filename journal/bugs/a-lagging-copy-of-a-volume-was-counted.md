@@ -16,4 +16,4 @@ spare must finish two while `status` waits.
 **Cost.** `status` takes about 0.1 s longer in a group with volumes. Reports have a new member, which older programs
 ignore.
 
-**Test.** The last two tests of `test_counting_copies.py`.
+**Test.** The last two tests of `test_counts_of_volume_replicas.py`.

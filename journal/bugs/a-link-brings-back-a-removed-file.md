@@ -29,4 +29,4 @@ That still left [three ways to a wrong refusal](a-busy-name-had-no-links.md).
 
 **What remains.** If the daemon cannot see the call, or the source is no regular file, no name is sent. A link that races with a replacement then gives `ENOENT`, as it rarely does on Linux.
 
-**Test.** `tests/system/test_links_to_removed_files.py`.
+**Test.** `tests/system/files/test_links_to_removed_files.py`.

@@ -39,6 +39,6 @@ No comparison tells a byte that was left alone from one that was stored with its
 
 **What was weighed.** Marking the lock at the first page does nothing if both machines lock before either maps. FUSE tells of no `mmap`, and a READ that took a lock would hold a page for which another taker's drop waits.
 
-**Test.** `tests/system/test_locks_beside_mappings.py`, also with LMDB itself.
+**Test.** `tests/system/mmap/test_locks_beside_mappings.py`, also with LMDB itself.
 
 **Wrong guesses.** Python's `lmdb` seemed to show that LMDB is safe. It begins a read as it opens a database, whose lock is refused on the second machine.

@@ -15,4 +15,4 @@ names the lock as a guard.
 **Cost.** An unlock waits for those writes, which is a round trip more if there are any.
 
 **Test.** `test_a_killed_holders_writes_do_not_land_after_the_next_holders` in
-`tests/system/test_mount_killed_callers.py`. Also `test_a_lock_is_released_after_the_writes_to_a_file_that_stays_open`.
+`tests/system/mount/test_mount_killed_callers.py`. Also `test_a_lock_is_released_after_the_writes_to_a_file_that_stays_open`.

@@ -10,6 +10,6 @@ Found by: a tester of failover, moves and locks
 **Fix.** A job that rejoins also fences its former stream in the volume of a long write whose last piece is not confirmed. That costs one round trip
 at a restart.
 
-**Test.** `test_a_long_write_is_finished_though_none_of_its_parts_was_on_its_way_at_the_restart`, in `tests/system/test_long_writes_across_restarts.py`.
+**Test.** `test_a_long_write_is_finished_though_none_of_its_parts_was_on_its_way_at_the_restart`, in `tests/system/restarts/test_long_writes_across_restarts.py`.
 
 **Wrong guesses.** That a sibling's write after a rollback would end it short too. Four processes that appended to one log through 145 rollbacks kept every record whole.

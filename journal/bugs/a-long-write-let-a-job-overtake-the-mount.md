@@ -14,5 +14,5 @@ What is sent before the last part, or in its batch, still overtakes. To keep tha
 
 **Cost.** None.
 
-**Test.** `test_a_job_with_a_long_write_elsewhere_reads_what_the_mount_has_written` in `tests/system/test_jobs_after_the_mount.py`, whose case *meanwhile* is an expected failure. That case searches for the rest, which is
+**Test.** `test_a_job_with_a_long_write_elsewhere_reads_what_the_mount_has_written` in `tests/system/files/test_jobs_after_the_mount.py`, whose case *meanwhile* is an expected failure. That case searches for the rest, which is
 known from the code: it has not shown it yet.

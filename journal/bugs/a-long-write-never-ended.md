@@ -16,5 +16,5 @@ written in the middle of a call leave it open.
 
 **Cost.** One read of `/proc/PID/syscall` for each write request.
 
-**Test.** `test_a_large_write_does_not_cost_the_next_one` in `tests/system/test_mount_long_writes.py`. Also
+**Test.** `test_a_large_write_does_not_cost_the_next_one` in `tests/system/mount/test_mount_long_writes.py`. Also
 `test_a_write_that_ends_short_does_not_cost_the_next_one`.

@@ -14,4 +14,4 @@ With no colleague, the job was rolled back four times. A write of 100 bytes show
 
 **Wrong guesses.** Two tests that told the job of the `chmod`, by its input or by a local file, passed without the fix.
 
-**Test.** `tests/system/test_long_writes_to_set_user_id_files.py`.
+**Test.** `tests/system/files/test_long_writes_to_set_user_id_files.py`.

@@ -17,4 +17,4 @@ it does not explain why all four findings were of `getxattr` and none of `stat`.
 
 **Cost.** One more round trip on the mount for the first look at a file that has changed within the last one.
 
-**Test.** `test_a_change_is_not_backdated_past_a_look_whose_guess_was_wrong` in `tests/system/test_dates_and_holds.py`.
+**Test.** `test_a_change_is_not_backdated_past_a_look_whose_guess_was_wrong` in `tests/system/rollback/test_backdated_batches.py`.

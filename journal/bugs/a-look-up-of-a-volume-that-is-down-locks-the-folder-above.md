@@ -18,5 +18,5 @@ and gives the cached attributes or those of a closed folder. The kernel keeps no
 
 **Other ways.** To answer the waiting request from another thread, once the outage is known, would drop the guesses about the earlier names of its path.
 
-**Test.** `test_a_file_is_made_beside_a_volume_that_somebody_waits_for` in `tests/system/test_everyday_work_in_anothers_outage.py`.
+**Test.** `test_a_file_is_made_beside_a_volume_that_somebody_waits_for` in `tests/system/volumes/test_names_beside_a_volume_that_is_down.py`.
 `AHEAD_GROUP_DOWN=on` runs any test of a single server beside such an outage.

@@ -27,4 +27,4 @@ would end all of these, but [needs a namespace for each login](../one-mount-for-
 
 **Fix.** [One inode for all users](../one-inode-for-all.md), so no look-up gives another. The kernel also refuses a stranger before it looks a name up.
 
-**Test.** `tests/system/test_shared_host_neighbours.py`.
+**Test.** `tests/system/shared_host/test_shared_host_neighbours.py`.

@@ -9,4 +9,4 @@ Found by: a tester of the NFS gateway and of Linux 6.1
 
 **Fix.** None yet. A read or write does not say whose lock it relies on, so lifting the fence for the newcomer would lift it for the holder. Have the NFS server revoke the holder's machine's state instead, and say in nfs.md what remains. Mind gateway1, which needs the fence to be wide.
 
-**Test.** `test_a_lost_lock_keeps_nobody_but_its_holder_from_the_file` in `tests/system/test_gateway_rivals.py`.
+**Test.** `test_a_lost_lock_keeps_nobody_but_its_holder_from_the_file` in `tests/system/mount/test_gateway_rivals.py`.

@@ -12,4 +12,4 @@ is the file's only one, and the daemon's own makes two.
 
 **Cost.** None.
 
-**Test.** `test_a_mapper_that_is_setting_a_time_can_be_killed_in_an_outage` in `tests/system/test_mount_killed_callers.py`, an expected failure.
+**Test.** `test_a_mapper_that_is_setting_a_time_can_be_killed_in_an_outage` in `tests/system/mount/test_mount_killed_callers.py`, an expected failure.

@@ -17,4 +17,4 @@ confirms them (`test_jobs_with_lost_locks.py`). By reading, the kernel could sti
 
 **A wrong first try.** It asked only after a new connection, and the test still failed. Presumably the connection outlasts such a cut.
 
-**Test.** `tests/system/test_mappers_with_lost_locks.py`.
+**Test.** `tests/system/mmap/test_mappers_with_lost_locks.py`.

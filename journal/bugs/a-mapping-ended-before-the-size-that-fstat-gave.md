@@ -13,4 +13,4 @@ keep it from that.
 
 **Cost.** None.
 
-**Test.** `test_a_mapping_of_a_growing_log_reaches_to_the_size_that_fstat_gave` in `tests/system/test_mount_logs.py`.
+**Test.** `test_a_mapping_of_a_growing_log_reaches_to_the_size_that_fstat_gave` in `tests/system/mount/test_mount_logs.py`.

@@ -10,4 +10,4 @@ Found by: a run of the tests on Linux 6.1
 
 **Cost.** `lseek` to the end fails too on such a descriptor. `sendfile` from it gives the saved bytes, as it does on later kernels.
 
-**Test.** `test_a_mapping_gets_no_sigbus_after_refused_stores_on_an_old_kernel` in `tests/system/test_unseen_bytes.py`.
+**Test.** `test_a_mapping_gets_no_sigbus_after_refused_stores_on_an_old_kernel` in `tests/system/mmap/test_pages_over_unseen_bytes.py`.

@@ -23,4 +23,4 @@ The fix that widened it stays, since it ended a silent loss.
 
 **Cost.** One loop of reads took 7.5 s for 0.7 s, and after 70 such files only 186 of 200 large mappings found room. That question, and round trips for such a file until the job ends.
 
-**Test.** `test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file` and the next, an expected failure, in `tests/system/test_files_of_plain_programs.py`.
+**Test.** `test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file` and the next, an expected failure, in `tests/system/jobs/test_files_of_plain_programs.py`.

@@ -15,4 +15,4 @@ colleague's write. An ordinary fetch forgets what has gone out of reach, which w
 
 **Cost.** One request a second for each volume in which a file is open.
 
-**Test.** `test_a_mapping_that_stays_open_shows_a_colleagues_change`, and `test_lost_hints.py`, where no hint comes at all.
+**Test.** `test_a_mapping_that_stays_open_shows_a_colleagues_change`, and `test_unlistable_directories.py`, where no hint comes at all.

@@ -14,4 +14,4 @@ if it cannot. A freeze lasts 7 s at most.
 
 **Cost.** A move's freeze takes some 10 ms longer.
 
-**Test.** `test_a_move_ends_though_one_server_of_each_group_is_out`, and its like in `test_found_by_history.py`.
+**Test.** `test_a_move_ends_though_one_server_of_each_group_is_out`, and its like in `test_regressions_from_recorded_histories.py`.

@@ -11,5 +11,5 @@ Found by: a tester of upgrades
 
 **Cost.** None.
 
-**Test.** `test_a_move_that_waits_for_an_old_group_does_not_copy_without_end` in `tests/system/test_mixed_releases.py`, which needs
+**Test.** `test_a_move_that_waits_for_an_old_group_does_not_copy_without_end` in `tests/system/upgrades/test_mixed_releases.py`, which needs
 `AHEAD_EARLIER_BIN`.

@@ -12,4 +12,4 @@ group that was down.
 
 **Cost.** A thread is started for each burst of moves.
 
-**Test.** `test_dot_dot_follows_a_colleagues_move_while_another_group_is_down` in `tests/system/test_work_beside_a_group_down.py`.
+**Test.** `test_dot_dot_follows_a_colleagues_move_while_another_group_is_down` in `tests/system/volumes/test_work_beside_a_group_down.py`.

@@ -18,6 +18,6 @@ If the file has changed and one of them still differs, the job ends. The mount d
 A page with stores is still saved whole, as on the mount.
 
 **Test.** `test_a_mapper_that_never_stored_undoes_no_save_of_a_colleague`, in
-`tests/system/test_shared_files_across_restarts.py`.
+`tests/system/restarts/test_shared_files_across_restarts.py`.
 
 **Wrong guesses.** A second mapping of an open file, made after the colleague's write and before the restart, lost nothing.

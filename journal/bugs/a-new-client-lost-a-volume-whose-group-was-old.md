@@ -13,4 +13,4 @@ and a dead job's `$TMPDIR` is opened as it is.
 
 **Cost.** None.
 
-**Test.** `test_a_new_client_keeps_a_volume_whose_group_is_still_old` in `tests/system/test_mixed_releases.py`, which needs `AHEAD_EARLIER_BIN`.
+**Test.** `test_a_new_client_keeps_a_volume_whose_group_is_still_old` in `tests/system/upgrades/test_mixed_releases.py`, which needs `AHEAD_EARLIER_BIN`.

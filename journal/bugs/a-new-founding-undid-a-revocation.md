@@ -14,4 +14,4 @@ revocations from the table, which any surviving server may have.
 
 **Cost.** None.
 
-**Test.** `test_a_user_who_is_listed_as_revoked_is_shut_out_after_a_new_founding` in `test_new_foundings.py`.
+**Test.** `test_a_user_who_is_listed_as_revoked_is_shut_out_after_a_new_founding` in `test_bootstrap_after_lost_disks.py`.

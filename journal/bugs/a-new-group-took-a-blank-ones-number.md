@@ -15,4 +15,4 @@ Only the blank servers could tell, by not finding their own addresses in the tab
 
 **Cost.** None.
 
-**Test.** `tests/system/test_every_disk_lost.py`, where the old copy's case is an expected failure.
+**Test.** `tests/system/server_disks/test_every_disk_lost.py`, where the old copy's case is an expected failure.

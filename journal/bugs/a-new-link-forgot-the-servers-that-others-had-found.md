@@ -13,6 +13,6 @@ and nothing that any other link has learned.
 
 **Cost.** Its first search dials those servers too, as it does for a client that lists all groups.
 
-**Test.** `tests/system/test_finding_a_later_group.py`.
+**Test.** `tests/system/volumes/test_finding_a_later_group.py`.
 
 **Wrong guesses.** None.

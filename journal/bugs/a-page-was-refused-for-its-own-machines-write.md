@@ -14,4 +14,4 @@ with the daemon made to see such a kernel, and none in 436 without. Nothing that
 
 **Cost.** A page of a part-locked file may take one batch more.
 
-**Test.** `test_a_page_that_was_read_with_unsaved_writes_is_refused_only_for_a_colleagues_bytes` and the next in `tests/system/test_unseen_bytes.py`.
+**Test.** `test_a_page_that_was_read_with_unsaved_writes_is_refused_only_for_a_colleagues_bytes` and the next in `tests/system/mmap/test_pages_over_unseen_bytes.py`.

@@ -12,4 +12,4 @@ cleaning up. The next holder read only the first write.
 
 **Cost.** A round trip at such an end.
 
-**Test.** The `raise` cases in `tests/system/test_visible_closes.py`.
+**Test.** The `raise` cases in `tests/system/local_disk/test_visible_closes.py`.

@@ -13,6 +13,6 @@ ended only when all had answered.
 
 **Cost.** A block that two volumes hold can be fetched twice, if both are read at once.
 
-**Test.** The first two tests in `tests/system/test_work_beside_a_group_down.py`.
+**Test.** The first two tests in `tests/system/volumes/test_work_beside_a_group_down.py`.
 
 **Elsewhere.** Processes that miss one name share a request, whose path may go on into another volume. It is now shared only while its asker waits.

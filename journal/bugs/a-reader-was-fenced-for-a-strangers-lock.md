@@ -20,6 +20,6 @@ so are those of children whose descriptors `kcmp` finds to be the same. Each suc
 
 **What remains.** A stranger that has duplicated its descriptor, or hides it, or whose opener has ended, cannot be told from an heir of the lock. Changes stay fenced for all who have the dead file open.
 
-**Test.** `test_a_reader_that_never_locked_can_open_the_file_again_after_a_restart` in `tests/system/test_readers_beside_a_lost_lock.py`, and the tests after it.
+**Test.** `test_a_reader_that_never_locked_can_open_the_file_again_after_a_restart` in `tests/system/locks/test_readers_beside_a_lost_lock.py`, and the tests after it.
 
 **Wrong guesses.** None.

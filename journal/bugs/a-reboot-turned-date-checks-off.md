@@ -15,4 +15,4 @@ any other epoch, higher or not, since etcd's epochs also start again at a new fo
 **Cost.** One more synced file at each start of a single server. Dates from before a restart are refused once, as after a
 failover.
 
-**Test.** `test_dates_are_checked_after_a_single_servers_machine_has_rebooted` in `test_dates_and_holds.py`.
+**Test.** `test_dates_are_checked_after_a_single_servers_machine_has_rebooted` in `test_backdated_batches.py`.

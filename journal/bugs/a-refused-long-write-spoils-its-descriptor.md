@@ -14,6 +14,6 @@ parcel is not `is_awaited`, `on_verdict` counts a loss.
 **Cost.** None: the caller waited for it before too.
 
 **Test.** `test_a_refused_write_can_be_made_again_once_there_is_room`, in
-`tests/system/test_writes_after_a_full_share.py`.
+`tests/system/mount/test_writes_after_a_full_share.py`.
 
 **Wrong guesses.** None.

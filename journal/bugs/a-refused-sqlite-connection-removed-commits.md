@@ -16,4 +16,4 @@ mapping, and all that is open, up to date.
 **Cost.** A round trip for each such lock, until one on the mapped file is granted or the file is closed.
 
 **Test.** `test_a_connection_that_gave_up_on_another_machines_database_removes_no_commit_as_it_closes` in
-`tests/system/test_mount_saving.py`.
+`tests/system/mount/test_mount_saving.py`.

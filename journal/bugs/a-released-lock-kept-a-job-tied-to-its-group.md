@@ -13,4 +13,4 @@ lock that the mount takes over no longer counts as the job's.
 
 **Cost.** None.
 
-**Test.** `test_a_job_that_has_released_its_lock_does_not_need_that_locks_group` in `tests/system/test_work_beside_a_group_down.py`.
+**Test.** `test_a_job_that_has_released_its_lock_does_not_need_that_locks_group` in `tests/system/volumes/test_work_beside_a_group_down.py`.

@@ -12,4 +12,4 @@ guess proved wrong it called the name absent, as it does to a target so that the
 
 **Cost.** A round trip more for such a call, if its source has changed.
 
-**Test.** `test_a_file_that_has_been_replaced_twice_can_be_given_the_same_name_in_another_folder` in `tests/system/test_mount_publishing.py`.
+**Test.** `test_a_file_that_has_been_replaced_twice_can_be_given_the_same_name_in_another_folder` in `tests/system/mount/test_mount_publishing.py`.

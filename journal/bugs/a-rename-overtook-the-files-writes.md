@@ -15,4 +15,4 @@ Writes that were lost earlier stop it only if the caller or an ancestor has the 
 
 **Cost.** A round trip or more for such a call, while there are unsaved writes.
 
-**Test.** `tests/system/test_mount_publishing.py`.
+**Test.** `tests/system/mount/test_mount_publishing.py`.

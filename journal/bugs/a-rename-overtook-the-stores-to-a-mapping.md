@@ -18,4 +18,4 @@ A job was made to call `save_real_mappings` first, and that was taken back too: 
 
 **Cost.** None.
 
-**Test.** `test_whoever_finds_the_new_name_finds_the_stores` in `tests/system/test_mount_publishing.py`, an expected failure.
+**Test.** `test_whoever_finds_the_new_name_finds_the_stores` in `tests/system/mount/test_mount_publishing.py`, an expected failure.

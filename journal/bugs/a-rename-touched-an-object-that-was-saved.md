@@ -17,7 +17,7 @@ which also has the case that is left.
 
 **Cost.** None.
 
-**Test.** `tests/system/test_times_carried_by_a_rename.py`.
+**Test.** `tests/system/files/test_times_carried_by_a_rename.py`.
 
 **Wrong guesses.** That a script with `mv` would show it. That one was rolled back over its folder, and came out right. So did two runs of the program
 with no cut.

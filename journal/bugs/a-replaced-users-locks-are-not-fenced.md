@@ -18,6 +18,6 @@ took a lock under the user's former identity, and lost it with that client, is n
 Counting those notes as lost would also fence the file's next holder, since both have it open on the same device.
 
 **Test.** `test_a_restart_fences_a_holder_whom_new_credentials_have_added_to_the_host`, in
-`tests/system/test_locks_after_reissued_credentials.py`.
+`tests/system/locks/test_locks_after_reissued_credentials.py`.
 
 **Wrong guesses.** None.

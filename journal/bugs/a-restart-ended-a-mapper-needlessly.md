@@ -12,6 +12,6 @@ In the lone case the failed write-back has cleaned the page. Which of the three 
 **Fix.** The daemon [notes what each page was given with](a-restart-ends-some-writable-mappers.md), so the job knows its stores.
 
 **Test.** `test_a_mapper_outlasts_a_restart_during_which_a_colleague_writes` and `test_a_lone_mapper_outlasts_a_restart_while_it_unmaps`, in
-`tests/system/test_shared_files_across_restarts.py`.
+`tests/system/restarts/test_shared_files_across_restarts.py`.
 
 **Wrong guesses.** It first seemed to need a colleague.

@@ -13,4 +13,4 @@ and so their old copy of a volume that had moved to that group.
 **Cost.** To give up on a group that is gone for good, the operator must delete that file too.
 
 **Test.** `test_a_new_founding_waits_to_hear_what_the_other_groups_know[True]` and
-`test_the_operator_can_end_the_wait_for_a_group_that_is_gone` in `test_new_foundings.py`.
+`test_the_operator_can_end_the_wait_for_a_group_that_is_gone` in `test_bootstrap_after_lost_disks.py`.

@@ -15,6 +15,6 @@ servers for their versions. A close before that survey, which the old daemon had
 **Cost.** One question to the servers for each such file. Its close is heard even if the job has never changed it, as on a local disk.
 
 **Test.** `test_a_jobs_close_is_heard_though_its_daemon_was_restarted_since_its_last_write`, in
-`tests/system/test_closes_that_watchers_miss.py`.
+`tests/system/watches/test_closes_that_watchers_miss.py`.
 
 **Wrong guesses.** None.

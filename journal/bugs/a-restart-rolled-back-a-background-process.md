@@ -16,6 +16,6 @@ after a restart, even if none was killed. A hold is also taken whenever the job 
 The test's process has a relay, which needs a hold too, and the try had no word of that. The note that the relay sends after it has
 taken one could serve. By reading, `wait_until_committed` renews no hold either, so a process in `fsync` must be made to.
 
-**Test.** `tests/system/test_bystanders_at_a_restart.py`.
+**Test.** `tests/system/restarts/test_bystanders_at_a_restart.py`.
 
 **Wrong guesses.** That an earlier process of 400 MiB would have taken a hold. That job was not rolled back.

@@ -13,6 +13,6 @@ that refusal, and has the process try again with a new number.
 first showed it, and another session that shows it is refused for good in that volume. Showing it only after `EINVAL` still races with the old
 daemon's last batches. So the sequencer must first learn to take an earlier daemon's lease without that refusal.
 
-**Test.** `test_a_restart_of_the_daemon_rolls_back_no_job_that_makes_its_first_file_in_a_volume` in `tests/system/test_numbers_in_later_volumes.py`.
+**Test.** `test_a_restart_of_the_daemon_rolls_back_no_job_that_makes_its_first_file_in_a_volume` in `tests/system/volumes/test_numbers_in_later_volumes.py`.
 
 **Wrong guesses.** None.

@@ -23,6 +23,6 @@ the folder must be bare, and writable for every process of that user.
 **Cost.** An empty mount point of a user other than root stays read-only after the daemon has stopped. After a swap it is a new folder, and any local files
 that the mount hid are in `.NAME.next` beside it.
 
-**Test.** `test_a_daemon_that_is_starting_again_shows_no_empty_share` in `tests/system/test_mount_saving.py`. Also
+**Test.** `test_a_daemon_that_is_starting_again_shows_no_empty_share` in `tests/system/mount/test_mount_saving.py`. Also
 `test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced` there, and `..._without_privileges` in `test_mount_unseen_callers.py`, whose
 case with no namespace is an expected failure.

@@ -14,4 +14,4 @@ compares that file's bytes, so it should ignore such renewed credentials.
 **Fix.** The certificate is parsed and written out again before it is hashed, which keeps the fingerprints of sound backups. Credentials lose their
 carriage returns as they are loaded, for the shared host's comparison. A backup that was made with such credentials before keeps its wrong fingerprint.
 
-**Test.** `test_a_restore_revokes_a_removed_server_whatever_line_ends_the_backups_credentials_had` in `tests/system/test_reissued_credentials.py`.
+**Test.** `test_a_restore_revokes_a_removed_server_whatever_line_ends_the_backups_credentials_had` in `tests/system/security/test_reissued_credentials.py`.

@@ -12,4 +12,4 @@ Found by: a tester of the operator's tools
 
 **Cost.** None. For this case it trusts the administrator's clock to be later than it was at the lost revocation.
 
-**Test.** `test_a_revocation_covers_a_certificate_that_was_issued_anew_in_a_lost_time` in `tests/system/test_lost_revocations.py`.
+**Test.** `test_a_revocation_covers_a_certificate_that_was_issued_anew_in_a_lost_time` in `tests/system/security/test_lost_revocations.py`.

@@ -10,6 +10,6 @@ Found by: a tester of failover, moves and locks
 **Fix.** The move waits out an outage. A mapping of a read-only descriptor stays where it is if the new daemon has gone too, and moves to the next; it
 also stays if the right to read has gone. One of a writable descriptor still ends its job if the second daemon dies during the move.
 
-**Test.** `test_a_job_with_a_read_only_mapping_outlasts_a_fault_as_it_maps_its_file_again`, in `tests/system/test_mappings_across_two_faults.py`.
+**Test.** `test_a_job_with_a_read_only_mapping_outlasts_a_fault_as_it_maps_its_file_again`, in `tests/system/mmap/test_mappings_across_two_faults.py`.
 
 **Wrong guesses.** None.

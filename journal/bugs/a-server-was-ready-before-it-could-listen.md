@@ -14,6 +14,6 @@ replaying or copying after 45 s does so all the same, or systemd would kill it.
 
 **Cost.** `systemctl start` takes as long as opening the store.
 
-**Test.** `test_a_server_says_that_it_is_ready_only_if_it_can_listen` in `tests/system/test_services.py`.
+**Test.** `test_a_server_says_that_it_is_ready_only_if_it_can_listen` in `tests/system/operating/test_services.py`.
 
 **Wrong guesses.** Under systemd on Debian's kernel, jobs outlasted a reinstallation, a restart and a kill of both kinds of daemon.

@@ -12,5 +12,5 @@ server ends with a message.
 
 **Cost.** Whoever empties a single server on purpose, or has an older folder that was never started, must create the file.
 
-**Test.** `test_a_lone_server_whose_disk_is_empty_does_not_serve_an_empty_share` in `test_counting_copies.py`, and the last
+**Test.** `test_a_lone_server_whose_disk_is_empty_does_not_serve_an_empty_share` in `test_counts_of_volume_replicas.py`, and the last
 of `test_lost_volumes.py`.

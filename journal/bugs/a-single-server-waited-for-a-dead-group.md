@@ -13,4 +13,4 @@ of a clean stop would be rolled back with the rest.
 
 **Cost.** Until then it is a breach of P75.
 
-**Test.** `test_a_single_server_serves_its_volumes_on_the_operators_word_while_another_group_is_down` in `test_new_foundings.py`.
+**Test.** `test_a_single_server_serves_its_volumes_on_the_operators_word_while_another_group_is_down` in `test_bootstrap_after_lost_disks.py`.

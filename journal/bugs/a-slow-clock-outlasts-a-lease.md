@@ -12,4 +12,4 @@ none](paused-virtual-machine.md) by default, and `clock_keeps_running = false` d
 
 **Cost.** None.
 
-**Test.** The last case of `test_a_machine_whose_clock_has_stood_still_reads_nothing_stale` in `tests/system/test_paused_machines.py`, expected to fail.
+**Test.** The last case of `test_a_machine_whose_clock_has_stood_still_reads_nothing_stale` in `tests/system/cache/test_paused_machines.py`, expected to fail.

@@ -14,4 +14,4 @@ no date has become real.
 
 **Cost.** Now and then a `stat` or an `open` is made twice.
 
-**Test.** `test_a_look_whose_answer_is_slow_to_come_follows_the_step_before_it` in `tests/system/test_uncommon_looks.py`.
+**Test.** `test_a_look_whose_answer_is_slow_to_come_follows_the_step_before_it` in `tests/system/local_disk/test_order_of_uncommon_local_reads.py`.

@@ -15,6 +15,6 @@ take their room in it.
 **Cost.** None.
 
 **Test.** `test_a_nearly_full_single_server_starts_again`, in
-`tests/system/test_disk_reserve.py`.
+`tests/system/server_disks/test_disk_reserve.py`.
 
 **Wrong guesses.** Segments were taken to be of 64 MiB, so the first test left too little in the last ones.

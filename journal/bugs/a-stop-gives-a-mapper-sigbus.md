@@ -10,7 +10,7 @@ After a kill of the daemon that happened only now and then. Release 0.3.0 outlas
 
 **Fix.** None yet.
 
-**Test.** `tests/system/test_page_faults_through_faults.py`.
+**Test.** `tests/system/mmap/test_page_faults_through_faults.py`.
 
 **Wrong guesses.** None.
 

@@ -12,4 +12,4 @@ A folder that a program has locked stays claimed. So does any folder of a daemon
 **Still open (opener1).** If the opener loses the right to read the folder, its daemon can neither ask for waiters nor open the folder to take the kernel's lock. It keeps the claim until the folder is closed.
 Opening that descriptor with every claim would cure it, but adds a walk of the path to each open. It was not built.
 
-**Test.** `test_a_daemon_that_stops_frees_a_folder_that_is_only_open`, in `tests/system/test_folder_locks.py`.
+**Test.** `test_a_daemon_that_stops_frees_a_folder_that_is_only_open`, in `tests/system/locks/test_folder_locks.py`.

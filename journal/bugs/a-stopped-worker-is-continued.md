@@ -19,4 +19,4 @@ Making the group beforehand, with the scout in it: the command's `setsid` would 
 
 **Cost.** By the code, a request made before the scout joins is missed if a plain program in the group ignores `SIGTTIN` and takes the news of its child's stop.
 
-**Test.** `test_a_worker_that_its_command_has_stopped_stays_so_at_fg`, and the two about a stopped worker in `tests/system/test_stops_of_the_command.py`.
+**Test.** `test_a_worker_that_its_command_has_stopped_stays_so_at_fg`, and the two about a stopped worker in `tests/system/terminals/test_stops_of_the_command.py`.

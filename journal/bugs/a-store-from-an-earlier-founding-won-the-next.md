@@ -14,4 +14,4 @@ aside.
 **Cost.** One more member in the lineage row and in reports (version 8). To go back to the earlier history on purpose, the
 operator must empty the other disks.
 
-**Test.** `test_a_longer_store_from_an_earlier_founding_does_not_replace_what_was_saved_since` in `test_new_foundings.py`.
+**Test.** `test_a_longer_store_from_an_earlier_founding_does_not_replace_what_was_saved_since` in `test_bootstrap_after_lost_disks.py`.

@@ -14,4 +14,4 @@ differs, or if it shows no page: one that has just been read is not shown until 
 
 **Cost.** A write to pages that have just been read takes one more exchange with the kernel, and waits for a read of them that is under way.
 
-**Test.** `tests/system/test_mount_pages.py`.
+**Test.** `tests/system/mount/test_mount_pages.py`.

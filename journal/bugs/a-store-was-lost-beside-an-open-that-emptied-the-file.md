@@ -15,6 +15,6 @@ A CREATE that meets a colleague's new file must still truncate by itself. If tha
 
 **Cost.** One more request for each such open. Where the daemon cannot see the caller's system call, or it is `openat2`, the OPEN confirms the path by itself.
 
-**Test.** `test_a_store_is_kept_beside_an_open_that_empties_the_file` in `tests/system/test_unseen_bytes.py`.
+**Test.** `test_a_store_is_kept_beside_an_open_that_empties_the_file` in `tests/system/mmap/test_pages_over_unseen_bytes.py`.
 
 **Wrong guesses.** The first test cut the link both ways, and passed on the old code. Its file had mode 0777, so the look-up waited and the truncation came last. It now cuts only the answers, and waits until a colleague sees the empty file.

@@ -12,4 +12,4 @@ survived on another. Every `restore` of `/teams/projects` then said that it was 
 
 **Cost.** None.
 
-**Test.** `test_two_lost_volumes_are_restored_above_those_that_have_survived` in `tests/system/test_ghosts.py`.
+**Test.** `test_two_lost_volumes_are_restored_above_those_that_have_survived` in `tests/system/volumes/test_replicas_of_ancestor_directories.py`.

@@ -14,4 +14,4 @@ all set.
 
 **Cost.** A round trip for each request of such a write, as its caller asked.
 
-**Test.** `test_a_synchronous_append_is_saved_when_it_returns` in `tests/system/test_mount_saving.py`.
+**Test.** `test_a_synchronous_append_is_saved_when_it_returns` in `tests/system/mount/test_mount_saving.py`.

@@ -32,4 +32,4 @@ one is served, and the operator must take the rest from the one that was set asi
 the cluster's folder lacks a forgotten group too. The older volume's group then keeps the store but does not serve it. It cannot be given another
 number, since that is part of every inode's. Keeping numbers free at each `vouch` would use them up in a few ordinary outages.
 
-**Test.** `tests/system/test_tables_of_lost_times.py`.
+**Test.** `tests/system/volumes/test_volume_tables_after_an_old_disk.py`.

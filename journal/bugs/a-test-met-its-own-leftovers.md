@@ -11,4 +11,4 @@ Found by: a developer, in a run of the suite
 
 **Cost.** None.
 
-**Test.** The same, in `tests/system/test_rollback.py`.
+**Test.** The same, in `tests/system/rollback/test_rollback.py`.

@@ -14,4 +14,4 @@ That way of stopping rolled back nobody in 360 runs, at 2, 30 and 80 ms.
 
 **Cost.** None.
 
-**Test.** The same, in `tests/system/test_volume_moves.py`.
+**Test.** The same, in `tests/system/volumes/test_volume_moves.py`.

@@ -16,6 +16,6 @@ without a row has saved nothing, so that still gives 0. A job that rejoins asks 
 **Cost.** The folder gives `EIO` until the host acts for that user as it did before. A server of an earlier release still answers 0.
 
 **Test.** `test_a_file_that_was_moved_to_tmpdir_outlasts_the_hosts_right_to_act_for_its_user`, in
-`tests/system/test_tmpdir_after_reissued_credentials.py`.
+`tests/system/local_disk/test_tmpdir_after_reissued_credentials.py`.
 
 **Wrong guesses.** None.

@@ -13,4 +13,4 @@ client.
 
 **Cost.** None.
 
-**Test.** `test_a_volume_that_is_first_used_while_the_directory_is_down_is_waited_for` in `test_directory.py`.
+**Test.** `test_a_volume_that_is_first_used_while_the_directory_is_down_is_waited_for` in `test_ldap_groups.py`.

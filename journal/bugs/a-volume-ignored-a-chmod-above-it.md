@@ -12,4 +12,4 @@ succeeded, and other users still read that volume's files by number.
 
 **Cost.** None. A lost change stays in the volume's copy of the folder until the next change of that folder.
 
-**Test.** `test_a_folder_above_a_volume_can_be_closed_after_a_single_server_has_gone_back` in `test_new_foundings.py`.
+**Test.** `test_a_folder_above_a_volume_can_be_closed_after_a_single_server_has_gone_back` in `test_bootstrap_after_lost_disks.py`.

@@ -15,6 +15,6 @@ takes that for a failure, and asks the next member. The hung one still answers `
 **Cost.** None.
 
 **Test.** `test_a_volume_stays_usable_if_it_moves_to_a_group_with_one_hung_disk`, in
-`tests/system/test_frozen_disks.py`.
+`tests/system/server_disks/test_frozen_disks.py`.
 
 **Wrong guesses.** `test_a_volume_moves_while_one_server_of_its_new_group_has_a_hung_disk` seemed to cover this, but its fault spares etcd.

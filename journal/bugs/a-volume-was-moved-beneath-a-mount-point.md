@@ -11,7 +11,7 @@ back, the moved volume was lost, and the manual does not say where its store is.
 **Fix.** A single server copies no volume until it has opened all of its own and none is lost. The move waits, and says why.
 
 **What is left.** `ahead volume create` can still put a new volume beneath the mount point. Refusing that was tried, and taken out: it also barred new
-volumes after group 1 had lost its disk for good, which `test_tables_of_lost_times.py` relies on. And nothing shows that the disk is missing on a server
+volumes after group 1 had lost its disk for good, which `test_volume_tables_after_an_old_disk.py` relies on. And nothing shows that the disk is missing on a server
 that has no volume on it yet.
 
 **Cost.** No volume moves to a single server whose volume is lost for another reason either, until that is restored or given up.

@@ -16,4 +16,4 @@ table to a server that has an older one. A volume that was made in the lost time
 server is silent. After a new founding the first group is down until every other has answered.
 
 **Test.** `test_a_volume_is_not_served_from_two_groups_after_a_new_founding` and
-`test_a_new_founding_waits_to_hear_what_the_other_groups_know` in `test_new_foundings.py`.
+`test_a_new_founding_waits_to_hear_what_the_other_groups_know` in `test_bootstrap_after_lost_disks.py`.

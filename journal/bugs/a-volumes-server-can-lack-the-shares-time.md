@@ -31,4 +31,4 @@ offset on disk is wrong when a reboot has changed the clock, which is when it ma
 of the share's gets ten batches a second there.
 
 **Test.** `test_a_server_that_starts_while_the_root_volume_is_down_hides_no_edit` and `test_a_step_of_the_root_volumes_clock_hides_no_edit`
-in `tests/system/test_leases_and_order.py`. The test after them is the expected failure.
+in `tests/system/cache/test_leases_and_order.py`. The test after them is the expected failure.

@@ -16,4 +16,4 @@ attributes.
 
 **Cost.** None for a file that is not open.
 
-**Test.** `test_a_watch_on_its_folder_does_not_crash_a_running_program_that_a_colleague_overwrites`, and the last in `test_lost_hints.py`.
+**Test.** `test_a_watch_on_its_folder_does_not_crash_a_running_program_that_a_colleague_overwrites`, and the last in `test_unlistable_directories.py`.

@@ -15,7 +15,7 @@ Found by: a tester of the fixes to the mount and the servers
 
 **What remains.** A mount that no visible process has, or that is made during the echo, still goes. An `O_PATH` descriptor still shows "(deleted)".
 
-**Test.** `test_a_mount_on_a_watched_file_outlasts_a_colleagues_write` in `tests/system/test_watched_executables.py`.
+**Test.** `test_a_mount_on_a_watched_file_outlasts_a_colleagues_write` in `tests/system/watches/test_watched_executables.py`.
 
 **Wrong guesses.** I expected the phantom to make `execve` or `stat` fail meanwhile. Neither did. A test that read the file first, and waited only for a later close, passed without the
 fix: a look-up for an open puts the echo off for two seconds.

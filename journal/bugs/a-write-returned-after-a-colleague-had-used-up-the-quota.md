@@ -20,4 +20,4 @@ Such a caller now leaves its write behind as it would at a `close`.
 
 **What remains.** A shell still goes on if the disks' reserve cannot take the write, or beyond the overdraft. That [cannot be fixed](../cannot-fix/rest2.md).
 
-**Test.** `tests/system/test_writes_beside_a_colleagues_quota.py`. The expected failure is the last test of `tests/system/test_writes_to_a_full_share.py`.
+**Test.** `tests/system/mount/test_writes_beside_a_colleagues_quota.py`. The expected failure is the last test of `tests/system/mount/test_writes_to_a_full_share.py`.

@@ -13,4 +13,4 @@ outage it gives EIO.
 
 **Cost.** None.
 
-**Test.** `test_an_append_that_gives_eintr_has_written_nothing` in `tests/system/test_mount_killed_callers.py`.
+**Test.** `test_an_append_that_gives_eintr_has_written_nothing` in `tests/system/mount/test_mount_killed_callers.py`.

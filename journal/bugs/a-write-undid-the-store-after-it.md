@@ -22,4 +22,4 @@ A stale last page that was shown was also dropped too late, if the write ended w
 is not shown waits for that reader, if it is runnable.
 
 **Test.** `test_a_store_outlasts_the_write_to_the_same_bytes_before_it` and `test_a_store_outlasts_a_write_of_several_pages_while_others_have_them_dropped` in
-`tests/system/test_mount_pages.py`. For the window, `test_a_store_outlasts_a_write_whose_page_was_read_meanwhile_by_a_reader_that_has_yet_to_run` there.
+`tests/system/mount/test_mount_pages.py`. For the window, `test_a_store_outlasts_a_write_whose_page_was_read_meanwhile_by_a_reader_that_has_yet_to_run` there.

@@ -13,6 +13,6 @@ Found by: a tester of the fixes to the mount and the servers
 
 **Elsewhere.** `SEEK_HOLE` and `SEEK_DATA` read the index too, and are unchanged.
 
-**Test.** `test_a_writer_can_allocate_in_a_colleagues_sparse_file` in `tests/system/test_allocating_in_unreadable_files.py`.
+**Test.** `test_a_writer_can_allocate_in_a_colleagues_sparse_file` in `tests/system/files/test_allocating_in_unreadable_files.py`.
 
 **Wrong guesses.** I expected removed files and `O_TMPFILE` to fail too. They do not.

@@ -14,4 +14,4 @@ for it, by a child that lasts only for that moment.
 
 **Cost.** One fork for such a join.
 
-**Test.** `test_a_process_group_lasts_exactly_until_its_last_member_is_waited_for` in `tests/system/test_process_groups.py`.
+**Test.** `test_a_process_group_lasts_exactly_until_its_last_member_is_waited_for` in `tests/system/processes/test_process_groups.py`.

@@ -12,4 +12,4 @@ Found by: the review that listed the bugs
 **Cost.** `AskReport` has a new member, which older programs ignore.
 
 **Test.** `test_an_empty_disk_rejoins_after_its_first_peers_have_been_replaced`, and its like in
-`test_found_by_history.py`.
+`test_regressions_from_recorded_histories.py`.

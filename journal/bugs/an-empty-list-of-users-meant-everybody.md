@@ -14,6 +14,6 @@ cannot tell it from an absent option.
 
 **Cost.** None.
 
-**Test.** `test_an_empty_list_of_users_does_not_let_a_host_act_for_everybody` in `tests/system/test_reissued_credentials.py`.
+**Test.** `test_an_empty_list_of_users_does_not_let_a_host_act_for_everybody` in `tests/system/security/test_reissued_credentials.py`.
 
 **Wrong guesses.** `restore --path ''`, `restore --to ''` and `volume delete ''` are refused.

@@ -21,4 +21,4 @@ behind a batch for another volume without waiting for its verdict. `test_leases_
 
 **Cost.** A round trip at the end of a job, if a colleague has just read what it overwrites, or if its date is of another sequencer.
 
-**Test.** `tests/system/test_ended_jobs.py`, whose last test is the expected failure.
+**Test.** `tests/system/jobs/test_ended_jobs.py`, whose last test is the expected failure.

@@ -12,4 +12,4 @@ Found by: a tester of the fix for local9
 **Cost.** As for a move.
 
 **Test.** The `exchanged` cases of `test_an_outsiders_lock_holds_on_a_file_that_is_in_the_jobs_own_folder_too` in
-`tests/system/test_outsiders_view.py`.
+`tests/system/local_disk/test_outsiders_view.py`.

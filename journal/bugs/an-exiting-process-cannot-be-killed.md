@@ -20,5 +20,5 @@ could let every exit go in an outage, but a program would then end with status 0
 
 **Cost.** None.
 
-**Test.** `test_a_process_can_be_killed_with_stores_to_a_mapping_or_as_it_exits` in `tests/system/test_mount_outages.py`, whose case *exiting* is an expected
+**Test.** `test_a_process_can_be_killed_with_stores_to_a_mapping_or_as_it_exits` in `tests/system/mount/test_mount_outages.py`, whose case *exiting* is an expected
 failure, and the test after it.

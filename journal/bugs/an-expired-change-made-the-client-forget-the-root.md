@@ -15,4 +15,4 @@ Reading had found a second way. A look at a volume's root that a colleague had c
 
 **Cost.** None.
 
-**Test.** `tests/system/test_work_with_the_first_group_down.py`, one for each.
+**Test.** `tests/system/volumes/test_work_with_the_first_group_down.py`, one for each.

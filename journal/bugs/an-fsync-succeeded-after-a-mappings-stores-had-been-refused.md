@@ -21,7 +21,7 @@ The WRITE now fails again where no close can matter: the file has one opener, wh
 **What remains.** If the file is locked, is open twice, or has had a descriptor closed, `sync_file_range` still succeeds. It does not wait for a `write` to be saved either. One case of the test keeps its mark.
 To fail the WRITE only for a thread that is seen in that call would cover locks. But `/proc/PID/syscall` waits for an `execve`, which may be waiting for that very page.
 
-**Test.** `test_a_sync_succeeds_only_if_the_stores_before_it_were_saved` in `tests/system/test_refused_stores_and_later_syncs.py`, and the test after it.
+**Test.** `test_a_sync_succeeds_only_if_the_stores_before_it_were_saved` in `tests/system/mmap/test_refused_mmap_writes_and_later_syncs.py`, and the test after it.
 
 **Wrong guesses.** I expected `msync` and `syncfs` to miss the loss too. They report it.
 

@@ -12,4 +12,4 @@ Found by: a tester of the operator's tools
 
 **Cost.** An attribute that has been removed from the source stays on the copy, as a removed file does.
 
-**Test.** `test_the_destinations_extended_attributes_are_not_lost_unasked` in `test_transfer.py`.
+**Test.** `test_the_destinations_extended_attributes_are_not_lost_unasked` in `test_import_and_export.py`.

@@ -13,4 +13,4 @@ nothing goes into it. The destination itself still keeps its own. A source is op
 
 **Cost.** Such a folder of another user's is no longer filled.
 
-**Test.** The last three in `tests/system/test_transfer.py`.
+**Test.** The last three in `tests/system/copying/test_import_and_export.py`.

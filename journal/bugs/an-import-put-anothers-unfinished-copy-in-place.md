@@ -12,6 +12,6 @@ source carries on with it. One whose hidden file has been removed fails, and rep
 
 **Cost.** An interrupted replacement starts afresh if its source has changed since.
 
-**Test.** `test_an_import_never_puts_anothers_unfinished_copy_in_place` in `tests/system/test_imports_into_one_folder.py`.
+**Test.** `test_an_import_never_puts_anothers_unfinished_copy_in_place` in `tests/system/copying/test_imports_into_one_folder.py`.
 
 **Wrong guesses.** That a guess about the name, before the rename, would do. Local disk has no such thing, and it leaves two writers in one file.

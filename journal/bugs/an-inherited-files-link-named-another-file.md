@@ -13,4 +13,4 @@ An opened link is read by its path.
 
 **Cost.** A look-up for each such `readlink`, and a listing after a rename. A file that has moved to another folder is given by its number.
 
-**Test.** `tests/system/test_names_of_open_files.py`.
+**Test.** `tests/system/files/test_names_of_open_files.py`.

@@ -12,4 +12,4 @@ again, and had the record twice.
 
 **Cost.** A handled signal does not end that wait.
 
-**Test.** `test_a_synchronous_append_that_is_interrupted_is_made_once` in `tests/system/test_mount_outages.py`.
+**Test.** `test_a_synchronous_append_that_is_interrupted_is_made_once` in `tests/system/mount/test_mount_outages.py`.

@@ -18,4 +18,4 @@ the log began with, or to have an entry from that log; any other is set aside, n
 or later. A server reads etcd once before it serves from its store. A store that is set aside takes room until the operator
 deletes it. Servers that hear another founding and no working majority wait.
 
-**Test.** `test_new_foundings.py`: the tests with "before a new founding" in their names.
+**Test.** `test_bootstrap_after_lost_disks.py`: the tests with "before a new founding" in their names.

@@ -13,4 +13,4 @@ committed position, and reads waited for the log to reach it.
 
 **Cost.** None.
 
-**Test.** `test_a_disk_from_before_a_new_founding_stalls_no_read_when_it_returns` in `test_new_foundings.py`.
+**Test.** `test_a_disk_from_before_a_new_founding_stalls_no_read_when_it_returns` in `test_bootstrap_after_lost_disks.py`.

@@ -20,5 +20,5 @@ alone. So a single server now deletes an old copy only if it ends with the freez
 `data/volumes/birth` is new. What is set aside keeps its room.
 
 **Test.** `test_a_single_server_with_an_older_disk_saves_nothing_in_a_volume_that_has_moved_away` and the three after it in
-`test_new_foundings.py`. The first of the two cases that are left has an expected failure there,
+`test_bootstrap_after_lost_disks.py`. The first of the two cases that are left has an expected failure there,
 `test_a_later_groups_single_server_whose_device_has_gone_back_...`.

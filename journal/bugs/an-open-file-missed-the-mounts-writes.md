@@ -13,4 +13,4 @@ One count for all files was tried first, and dropped: while anything was written
 
 **Cost.** A needless guess where the filter errs, which is often only while the mount has unsaved writes to a hundred files or more.
 
-**Test.** `test_a_job_comes_after_writes_to_a_file_that_it_has_read_before` in `tests/system/test_jobs_after_the_mount.py`.
+**Test.** `test_a_job_comes_after_writes_to_a_file_that_it_has_read_before` in `tests/system/files/test_jobs_after_the_mount.py`.

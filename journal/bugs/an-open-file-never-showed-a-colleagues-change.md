@@ -14,4 +14,4 @@ other change has the pages dropped. Before Linux 5.16 that is not safe, and the 
 
 **Cost.** The first read or `fstat` after another's change takes a few more exchanges with the kernel.
 
-**Test.** `test_an_open_file_shows_a_colleagues_change_that_leaves_its_size_and_time` in `tests/system/test_mount_reading.py`.
+**Test.** `test_an_open_file_shows_a_colleagues_change_that_leaves_its_size_and_time` in `tests/system/mount/test_mount_reading.py`.

@@ -13,4 +13,4 @@ Found by: a review of the fixes to mappings
 
 **What was weighed.** Asking only at the next removal would end a job whose daemon had been restarted hours after the stores were saved.
 
-**Test.** `tests/system/test_killed_mappers.py`. Its cases pass without the fix too, so the loss has not been reproduced, and rests on reading alone. What keeps the original there was not traced.
+**Test.** `tests/system/mmap/test_killed_mappers.py`. Its cases pass without the fix too, so the loss has not been reproduced, and rests on reading alone. What keeps the original there was not traced.

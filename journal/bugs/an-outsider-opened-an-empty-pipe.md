@@ -19,4 +19,4 @@ That would also end the seal. It is not built, and its cost is not measured.
 
 **Cost.** An `fchmod` for each pipe. `echo >/proc/PID/fd/0` from outside, which used to get through within 2 s, is now refused.
 
-**Test.** `tests/system/test_sealed_pipes.py` and `tests/system/test_reopened_pipes.py`.
+**Test.** `tests/system/channels/test_sealed_pipes.py` and `tests/system/channels/test_reopened_pipes.py`.

@@ -12,4 +12,4 @@ folder revoked her again, and both succeeded.
 
 **Cost.** That folder, which older releases ignore.
 
-**Test.** `test_a_revocation_of_an_unlisted_user_is_repeated` in `tests/system/test_lost_revocations.py`.
+**Test.** `test_a_revocation_of_an_unlisted_user_is_repeated` in `tests/system/security/test_lost_revocations.py`.

@@ -22,4 +22,4 @@ such a write to that file waits before it is taken. So no release has one to wai
 
 **What remains.** By the code, a mapping's page or a truncation of that file can still hold up the release of a killed holder.
 
-**Test.** `tests/system/test_unlocks_during_long_writes.py`.
+**Test.** `tests/system/locks/test_unlocks_during_long_writes.py`.

@@ -15,6 +15,6 @@ down alone, and does not report their loss. Writes that were made under the lock
 **Cost.** One more look at `/proc` for an ancestor with unsaved writes.
 
 **Test.** `test_a_lock_passes_on_though_its_holders_parent_has_logged_to_a_group_that_is_down`, in
-`tests/system/test_unlocks_and_others_writes.py`.
+`tests/system/locks/test_unlocks_and_others_writes.py`.
 
 **Wrong guesses.** None.

@@ -15,4 +15,4 @@ that a write has crossed, the present size is noted.
 **Cost.** None.
 
 **Test.** `test_an_unseen_writer_is_not_refused_for_what_it_has_added_itself` and `test_unseen_programs_of_one_machine_can_rewrite_a_file_at_once` in
-`tests/system/test_mount_unseen_callers.py`.
+`tests/system/mount/test_mount_unseen_callers.py`.

@@ -16,4 +16,4 @@ The supervisor's Unix sockets had none, so two workers that reached the job's lo
 So do `accept` and `getpeername` in the job if the socket has been passed by `SCM_RIGHTS`, and the client can no longer `bind` (dlast2, which a tester of this fix found;
 `test_a_queued_unix_client_that_has_no_name_is_given_none` is its expected failure). Swapped credentials are worse, so the fix stays.
 
-**Test.** `test_workers_that_accept_at_once_get_each_clients_own_credentials` in `tests/system/test_queued_connections.py`.
+**Test.** `test_workers_that_accept_at_once_get_each_clients_own_credentials` in `tests/system/channels/test_queued_connections.py`.

@@ -13,4 +13,4 @@ what the link leads to, if the kernel does not have that file at that local path
 
 **Cost.** About 150 bytes for each process and checkpoint.
 
-**Test.** `test_a_scripts_children_can_name_read_and_run_its_shell` and the case `program_of_another`, in `tests/system/test_process_deviations.py`.
+**Test.** `test_a_scripts_children_can_name_read_and_run_its_shell` and the case `program_of_another`, in `tests/system/processes/test_process_deviations.py`.

@@ -13,4 +13,4 @@ file, which needs that lock, has come through.
 
 **Cost.** That of m7. Each burst of unseen appends takes a thread and two more requests, after the writer has its answer.
 
-**Test.** `test_an_append_from_memory_that_is_not_paged_in_stays_whole` in `tests/system/test_mount_long_writes.py`. For unseen callers, `tests/system/test_mount_unseen_callers.py`.
+**Test.** `test_an_append_from_memory_that_is_not_paged_in_stays_whole` in `tests/system/mount/test_mount_long_writes.py`. For unseen callers, `tests/system/mount/test_mount_unseen_callers.py`.

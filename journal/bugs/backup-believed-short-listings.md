@@ -15,4 +15,4 @@ back what such a backup has, and then fails.
 **Cost.** `backup` reads its own lists again, and needs as much memory for that as `restore`. Added fields in the backup, which
 older releases ignore.
 
-**Test.** `test_a_backup_with_a_short_listing_does_not_verify_and_the_rest_is_restored` in `tests/system/test_backup_chains.py`.
+**Test.** `test_a_backup_with_a_short_listing_does_not_verify_and_the_rest_is_restored` in `tests/system/backup/test_backup_chains.py`.

@@ -15,4 +15,4 @@ operators, which would fill their disks. We did not build that. Each disk should
 
 **Cost.** While a listed folder is empty, replaced backups keep their room.
 
-**Test.** `tests/system/test_backups_on_other_disks.py`, whose case `another disk` is the expected failure.
+**Test.** `tests/system/backup/test_backups_on_other_disks.py`, whose case `another disk` is the expected failure.

@@ -14,4 +14,4 @@ renamed to `FILE.base-FINGERPRINT`, where chains find it, and removed once no ba
 
 **Cost.** Room for a second full backup, until the last incremental one of the old chain is replaced.
 
-**Test.** `tests/system/test_backup_chains.py`.
+**Test.** `tests/system/backup/test_backup_chains.py`.

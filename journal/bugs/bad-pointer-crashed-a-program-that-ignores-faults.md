@@ -12,4 +12,4 @@ Found by: a tester of the fixes to a job's ordering and local files
 
 **Cost.** One more system call for each write of such a program.
 
-**Test.** `test_wild_pointers_give_efault` in `tests/system/test_posix.py`.
+**Test.** `test_wild_pointers_give_efault` in `tests/system/files/test_posix.py`.

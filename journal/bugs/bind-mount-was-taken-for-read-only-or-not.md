@@ -12,4 +12,4 @@ after it had renamed a local folder above that.
 
 **Cost.** At most a round trip for each new mount.
 
-**Test.** `test_a_job_changes_nothing_through_a_bind_mount_once_the_whole_file_system_is_read_only` and the next test in `tests/system/test_bind_mounts.py`.
+**Test.** `test_a_job_changes_nothing_through_a_bind_mount_once_the_whole_file_system_is_read_only` and the next test in `tests/system/files/test_bind_mounts.py`.

@@ -15,4 +15,4 @@ it again, which leaves a window of one system call.
 **Cost.** Such a program's calls take the slower path.
 
 **Test.** `test_a_blocked_signal_stays_pending_when_the_guess_that_ignores_it_is_confirmed` in
-`tests/system/test_outsiders_signals.py`.
+`tests/system/processes/test_outsiders_signals.py`.

@@ -13,4 +13,4 @@ as it does after the runtime's own signals. One that only the call's own mask ha
 **Cost.** None.
 
 **Test.** The cases `poll`, `blocked_in_poll`, `write` and `sleep` of `test_a_program_can_use_the_last_two_signals_in_every_way` in
-`tests/system/test_outsiders_signals.py`.
+`tests/system/processes/test_outsiders_signals.py`.

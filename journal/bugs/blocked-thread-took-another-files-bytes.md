@@ -15,4 +15,4 @@ and the kernel's.
 **Cost.** One more descriptor for as long as such a call lasts.
 
 **Test.** `test_a_blocked_call_keeps_its_description_when_another_thread_closes_the_number` in
-`tests/system/test_channel_answers.py`.
+`tests/system/channels/test_channel_answers.py`.

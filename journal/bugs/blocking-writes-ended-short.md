@@ -14,4 +14,4 @@ covers `write`, `writev`, `send`, `sendmsg`, and `recv` with `MSG_WAITALL`.
 
 **Cost.** None.
 
-**Test.** `test_a_blocking_write_does_not_end_short_without_a_handler` in `tests/system/test_interrupted_calls.py`.
+**Test.** `test_a_blocking_write_does_not_end_short_without_a_handler` in `tests/system/processes/test_interrupted_calls.py`.

@@ -16,4 +16,4 @@ consumes any. Both copy with faults unblocked, and a fault in the program's buff
 **Cost.** One more copy and two more changes of the signal mask for each held write, unless its bytes are on the stack.
 
 **Test.** `test_a_buffer_that_goes_during_a_write_gives_efault` and `test_a_buffer_that_goes_during_any_transfer_gives_efault`
-in `tests/system/test_outsiders_signals.py`.
+in `tests/system/processes/test_outsiders_signals.py`.

@@ -13,4 +13,4 @@ the outage towards those.
 
 **Cost.** None.
 
-**Test.** `test_a_job_that_waits_out_two_outages_is_not_rolled_back` in `tests/system/test_bystanders.py`.
+**Test.** `test_a_job_that_waits_out_two_outages_is_not_rolled_back` in `tests/system/rollback/test_needless_rollbacks.py`.

@@ -14,5 +14,5 @@ checkpoint, waits for its guesses, and is made again if the target has gone back
 
 **Cost.** A round trip if the target has open guesses.
 
-**Test.** `test_a_call_on_another_process_reaches_it_though_it_goes_back_meanwhile` in `tests/system/test_process_groups.py`;
-`test_a_change_to_another_process_outlasts_that_ones_rollback` in `tests/system/test_process_groups.py`.
+**Test.** `test_a_call_on_another_process_reaches_it_though_it_goes_back_meanwhile` in `tests/system/processes/test_process_groups.py`;
+`test_a_change_to_another_process_outlasts_that_ones_rollback` in `tests/system/processes/test_process_groups.py`.

@@ -14,4 +14,4 @@ show.
 
 **Cost.** Eighteen quick system calls at each exit, and 432 bytes for each process.
 
-**Test.** `test_a_zombie_can_be_named_in_any_call` in `tests/system/test_disturbed_calls.py`.
+**Test.** `test_a_zombie_can_be_named_in_any_call` in `tests/system/processes/test_disturbed_calls.py`.

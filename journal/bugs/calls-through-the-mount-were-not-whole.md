@@ -20,4 +20,4 @@ now comes first and by itself, and handlers wait only for the rest.
 
 **Cost.** A process's other threads stand still for such a write, if they make a call.
 
-**Test.** `tests/system/test_calls_through_the_mount.py`.
+**Test.** `tests/system/files/test_calls_through_the_mount.py`.

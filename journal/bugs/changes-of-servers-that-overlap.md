@@ -15,4 +15,4 @@ could bar the removal of a server that died afterwards, so it was not built.
 
 **Cost.** A change to one group waits for a change to another.
 
-**Test.** `tests/system/test_overlapping_changes.py`.
+**Test.** `tests/system/cluster/test_overlapping_changes.py`.

@@ -23,6 +23,6 @@ mended file by file in `run/runtime/vfs/proc_view.cc`.
 
 **Cost.** None.
 
-**Test.** `tests/system/test_process_deviations.py`, whose cases are expected to fail.
+**Test.** `tests/system/processes/test_process_deviations.py`, whose cases are expected to fail.
 
 **Since.** Most of these are fixed: see [channels](../channels-with-addresses.md), [/proc](../proc-of-other-processes.md) and [signals and priorities](../what-a-new-process-lacks.md).

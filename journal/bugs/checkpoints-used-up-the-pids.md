@@ -15,4 +15,4 @@ a living process that has been rolled back still takes one pid.
 **Cost.** A true `EAGAIN` comes a round trip or two later. Meanwhile the job's other processes may wait at each guess.
 
 **Test.** `test_relays_and_checkpoints_do_not_use_up_a_programs_pids` and `test_a_program_that_does_use_up_its_pids_is_told_so` in
-`tests/system/test_process_groups.py`.
+`tests/system/processes/test_process_groups.py`.

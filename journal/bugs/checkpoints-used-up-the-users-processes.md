@@ -20,4 +20,4 @@ Treating it as a process that cannot be cloned would have been shorter, but such
 sixteenth of the limit, with which `test_relays_and_checkpoints_do_not_use_up_a_programs_pids` took 118 s.
 
 **Test.** `test_a_job_leaves_its_users_other_programs_some_processes_during_a_pause`, in
-`tests/system/test_checkpoints_and_the_process_limit.py`, and the test after it. No test sets a cgroup's limit.
+`tests/system/jobs/test_checkpoints_and_the_process_limit.py`, and the test after it. No test sets a cgroup's limit.

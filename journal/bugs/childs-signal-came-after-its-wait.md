@@ -13,4 +13,4 @@ could take the runtime's. So that is now sent to the thread that is leaving its 
 
 **Cost.** None to speak of.
 
-**Test.** `tests/system/test_signals_before_a_wait.py`.
+**Test.** `tests/system/processes/test_signals_before_a_wait.py`.

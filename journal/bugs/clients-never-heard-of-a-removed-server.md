@@ -13,4 +13,4 @@ folder, under the authority's name. A client that has reached no true server sin
 
 **Cost.** An added field in Pong.
 
-**Test.** `test_a_removed_servers_key_cannot_pose_as_a_server_to_a_client` in `tests/system/test_revoking_servers.py`.
+**Test.** `test_a_removed_servers_key_cannot_pose_as_a_server_to_a_client` in `tests/system/security/test_revoking_servers.py`.

@@ -15,4 +15,4 @@ timeout for unacknowledged bytes does not.
 
 **Cost.** None measured.
 
-**Test.** `tests/system/test_stepped_clocks.py`. Its shim does to such a sleep what the kernel does when the clock is set.
+**Test.** `tests/system/cluster/test_stepped_clocks.py`. Its shim does to such a sleep what the kernel does when the clock is set.

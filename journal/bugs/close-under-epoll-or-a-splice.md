@@ -13,4 +13,4 @@ with `EBADF`, and the splice wrote to whatever had the number by then. `tee` and
 
 **Cost.** None.
 
-**Test.** `test_these_too_keep_a_description_when_another_thread_closes_the_number` in `tests/system/test_disturbed_calls.py`.
+**Test.** `test_these_too_keep_a_description_when_another_thread_closes_the_number` in `tests/system/processes/test_disturbed_calls.py`.

@@ -12,4 +12,4 @@ the read then fails with `EBADF`. In a job it never ended.
 
 **Cost.** None.
 
-**Test.** `test_a_call_that_restarts_after_a_handler_finds_its_descriptor_closed` in `tests/system/test_disturbed_calls.py`.
+**Test.** `test_a_call_that_restarts_after_a_handler_finds_its_descriptor_closed` in `tests/system/processes/test_disturbed_calls.py`.

@@ -18,6 +18,6 @@ in the job, where Ctrl-C can cancel them.
 **Cost.** If only a guess needs that volume, the prompt comes once the sequencer has given up on it, which takes 2 s. `JobHello` has an added field,
 since a job of an earlier release ends at such a verdict.
 
-**Test.** `test_control_c_cancels_a_command_that_began_when_its_group_was_known_to_be_down` in `tests/system/test_jobs_that_need_a_group_down.py`.
+**Test.** `test_control_c_cancels_a_command_that_began_when_its_group_was_known_to_be_down` in `tests/system/volumes/test_jobs_that_need_a_group_down.py`.
 
 **Wrong guesses.** The job cannot tell by itself which guesses need that volume. The batch's own may have copies of the folders above it.

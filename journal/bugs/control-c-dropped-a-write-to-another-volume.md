@@ -25,6 +25,6 @@ the new sequencer cannot tell whether the colleague wrote before the key or afte
 
 **Cost.** Such a batch may wait for one probe of the other volume's clock, and for 0.3 s if that is down. Each change takes 32 more bytes of the journal.
 
-**Test.** `tests/system/test_interrupts_across_volumes.py`.
+**Test.** `tests/system/terminals/test_interrupts_across_volumes.py`.
 
 **Wrong guesses.** None.

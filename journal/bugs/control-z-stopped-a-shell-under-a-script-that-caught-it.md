@@ -14,4 +14,4 @@ The test then still failed in 3 of 164 runs under load. The runtime catches a si
 
 **Cost.** If nothing stops, other members of the script's group do not get the signal. If the script's handler stops it after all, `ahead shell` has not given the screen its modes back.
 
-**Test.** `tests/system/test_scripts_that_catch_control_z.py`.
+**Test.** `tests/system/terminals/test_scripts_that_catch_control_z.py`.

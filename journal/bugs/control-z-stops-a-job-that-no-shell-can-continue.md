@@ -12,4 +12,4 @@ Found by: a tester of the fixes
 
 **Cost.** A zombie keeps the supervisor's own group. A `SIGSTOP` or `SIGKILL` for the command's group reaches the supervisor too.
 
-**Test.** `tests/system/test_control_z_without_a_shell.py`.
+**Test.** `tests/system/terminals/test_control_z_without_a_shell.py`.

@@ -26,4 +26,4 @@ A clone [no longer takes the signal](../copies-of-group-signals.md), so its race
 
 **Cost.** A rollback that meets a stop waits for the process's threads to halt before it kills them.
 
-**Test.** `tests/system/test_stops_in_a_rollback.py`.
+**Test.** `tests/system/terminals/test_stops_in_a_rollback.py`.

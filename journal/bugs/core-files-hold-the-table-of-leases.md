@@ -11,4 +11,4 @@ Found by: the promise check
 
 **Cost.** None.
 
-**Test.** `test_a_core_file_leaves_out_the_table_of_leases` in `tests/system/test_leases.py`.
+**Test.** `test_a_core_file_leaves_out_the_table_of_leases` in `tests/system/cache/test_leases.py`.

@@ -20,4 +20,4 @@ block for the other one too might take a lock that its process has stopped askin
 **Cost.** While a process waits so, the job's other output can be 3 ms late.
 
 **Test.** `test_a_deadlock_of_local_locks_with_an_outsider_is_reported` and the one after it, in
-`tests/system/test_outsiders_signals.py`. The case that is left is expected to fail.
+`tests/system/processes/test_outsiders_signals.py`. The case that is left is expected to fail.

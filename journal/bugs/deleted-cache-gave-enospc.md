@@ -15,4 +15,4 @@ files by name, so its read now asks for as long as the cache's files keep vanish
 **Cost.** Such a job waits, and fetches again and again, until the deleting pauses.
 
 **Test.** `test_the_cache_can_be_deleted_while_it_is_in_use`, which failed only by chance, and for a job
-`test_a_jobs_read_outlasts_somebody_who_keeps_deleting_the_cache` in `tests/system/test_cache_shortages.py`.
+`test_a_jobs_read_outlasts_somebody_who_keeps_deleting_the_cache` in `tests/system/cache/test_cache_shortages.py`.

@@ -15,4 +15,4 @@ still refused once the mode forbids it, as on NFS.
 **Cost.** None.
 
 **Test.** `test_a_descriptor_keeps_its_rights_whatever_the_mode_of_its_file` and the next test in
-`tests/system/test_file_details.py`.
+`tests/system/files/test_file_details.py`.

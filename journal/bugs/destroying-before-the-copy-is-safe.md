@@ -23,6 +23,6 @@ object file is such a case, so a rebuild finishes at most one file a round trip 
 small files, on a busy machine, that took 1.9 times as long as on local disk, against 1.2 to 1.6 before. A build into an
 empty folder is as before.
 
-**Test.** `tests/system/test_originals_and_copies.py`, above all `test_every_byte_is_somewhere_whenever_a_move_is_killed`; in
+**Test.** `tests/system/rollback/test_originals_and_copies.py`, above all `test_every_byte_is_somewhere_whenever_a_move_is_killed`; in
 `test_lost_writes.py`, `test_an_archive_on_the_share_is_whole_or_its_files_are_still_there` and
 `test_a_folder_whose_archive_is_lost_stays_in_any_volume`.

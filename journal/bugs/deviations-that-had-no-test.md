@@ -22,5 +22,5 @@ then 0.40 s older than that source, at a round trip of 400 ms, so `make` would b
 **Three are what a run that waited gives**, and tests now show both: a signal whose handler only a wrong guess had set ends the program; a deadlock on the share is not
 detected; and a long `write` that a colleague overtakes after 15 s of silence does not succeed.
 
-**Test.** `tests/system/test_file_deviations.py`, the last six in `tests/system/test_process_deviations.py`, and
-`test_a_look_at_what_nearly_every_program_reads_follows_the_change_before_it` in `tests/system/test_outsiders_order.py`.
+**Test.** `tests/system/files/test_file_deviations.py`, the last six in `tests/system/processes/test_process_deviations.py`, and
+`test_a_look_at_what_nearly_every_program_reads_follows_the_change_before_it` in `tests/system/local_disk/test_outsiders_order.py`.

@@ -15,4 +15,4 @@ majority's.
 **Cost.** Jobs allow for the reserve too, so they take checkpoints for writes 1 GiB sooner.
 
 **Test.** `test_df_shows_no_room_once_nothing_can_be_written`, in
-`tests/system/test_disk_reserve.py`.
+`tests/system/server_disks/test_disk_reserve.py`.

@@ -13,4 +13,4 @@ It is rare, since the servers themselves need few inodes.
 **Cost.** None.
 
 **Test.** `test_disks_that_are_nearly_out_of_inodes_refuse_writes`, in
-`tests/system/test_disk_reserve.py`.
+`tests/system/server_disks/test_disk_reserve.py`.

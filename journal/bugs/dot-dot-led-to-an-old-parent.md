@@ -17,4 +17,4 @@ A parent that is closed or gone cannot be asked. No file in it can be reached ei
 or removed from one, or lay in a snapshot that has been deleted, or it was removed and collected without this client's hearing of it, as in an outage longer than `orphan_grace`.
 A tester of this fix found those. The fix stays, since an error is better than the wrong file.
 
-**Test.** In `tests/system/test_mount_folders.py`: `test_dot_dot_does_not_lead_to_the_old_parent_of_a_folder_that_was_moved_out_of_reach` and the two after it. What is left is an expected failure there.
+**Test.** In `tests/system/mount/test_mount_folders.py`: `test_dot_dot_does_not_lead_to_the_old_parent_of_a_folder_that_was_moved_out_of_reach` and the two after it. What is left is an expected failure there.

@@ -15,4 +15,4 @@ see a pending `SIGCHLD` looks at the news, which makes it depend on the child, a
 **Cost.** A process that has running children waits for its guesses before it asks for `SA_NOCLDSTOP`.
 
 **Test.** `test_a_sigchld_that_will_be_dropped_does_not_make_a_signalfd_readable` and the two after it, in
-`tests/system/test_disturbed_calls.py`.
+`tests/system/processes/test_disturbed_calls.py`.

@@ -13,4 +13,4 @@ descriptor was taken for a stream.
 
 **Cost.** None.
 
-**Test.** `test_a_signal_does_not_fail_a_call_on_an_inherited_regular_file` in `tests/system/test_interrupted_calls.py`.
+**Test.** `test_a_signal_does_not_fail_a_call_on_an_inherited_regular_file` in `tests/system/processes/test_interrupted_calls.py`.

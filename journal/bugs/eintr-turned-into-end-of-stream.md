@@ -14,4 +14,4 @@ covers trapped calls, patched ones, and a futex that the program's own signal in
 
 **Cost.** None.
 
-**Test.** `test_an_interrupted_call_fails_with_eintr_and_never_returns_zero` in `tests/system/test_interrupted_calls.py`.
+**Test.** `test_an_interrupted_call_fails_with_eintr_and_never_returns_zero` in `tests/system/processes/test_interrupted_calls.py`.

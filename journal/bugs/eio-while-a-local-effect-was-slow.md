@@ -15,4 +15,4 @@ counting again.
 **Cost.** Such a read waits for the local disk, as it would have in a run that waited.
 
 **Test.** `test_a_job_reads_the_rest_of_a_file_that_it_has_written_to_while_local_disk_is_slow` in
-`tests/system/test_cache_identity.py`.
+`tests/system/cache/test_cache_identity.py`.

@@ -14,4 +14,4 @@ nothing. That there is room was left to depend on nothing, which [lost data](a-w
 
 **Cost.** A checkpoint, at most, for a poll that returns while a speculative process has read one of its channels.
 
-**Test.** `test_who_finds_a_channel_empty_or_full_because_of_a_wrong_guess_goes_back` in `tests/system/test_channel_answers.py`.
+**Test.** `test_who_finds_a_channel_empty_or_full_because_of_a_wrong_guess_goes_back` in `tests/system/channels/test_channel_answers.py`.

@@ -14,4 +14,4 @@ outsider can send. The job's own channels, eventfds and timers need no wait, so 
 **Cost.** A round trip for such a poll after a change. A process that has once put such a descriptor into an `epoll` set pays it for all its sets.
 `xargs` polls all its descriptors as it starts, so on a terminal it pays once.
 
-**Test.** The first five cases of `test_a_look_follows_the_change_before_it` in `tests/system/test_uncommon_looks.py`.
+**Test.** The first five cases of `test_a_look_follows_the_change_before_it` in `tests/system/local_disk/test_order_of_uncommon_local_reads.py`.

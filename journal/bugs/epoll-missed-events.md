@@ -16,4 +16,4 @@ writer. Each member notes the sets in which the kernel has been given it.
 **Cost.** None.
 
 **Test.** `test_a_writer_that_is_told_eagain_gets_an_edge` and `test_epoll_misses_no_event_of_the_jobs_own_channels` in
-`tests/system/test_channel_answers.py`.
+`tests/system/channels/test_channel_answers.py`.

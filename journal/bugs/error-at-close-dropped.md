@@ -14,4 +14,4 @@ and closes them before it releases their batch; a failure ends the job with stat
 
 **Cost.** A write to such a file system waits for the guesses before it.
 
-**Test.** The two tests of an error that is reported at close, in `tests/system/test_lost_writes.py`.
+**Test.** The two tests of an error that is reported at close, in `tests/system/files/test_lost_writes.py`.

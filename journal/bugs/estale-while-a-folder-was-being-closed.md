@@ -12,4 +12,4 @@ disk gives the file or `EACCES`.
 
 **Cost.** Round trips, in that case only.
 
-**Test.** `test_a_folder_that_is_being_closed_gives_eacces_or_the_file` in `tests/system/test_closed_folders.py`.
+**Test.** `test_a_folder_that_is_being_closed_gives_eacces_or_the_file` in `tests/system/files/test_closed_folders.py`.

@@ -16,5 +16,5 @@ itself goes back along the path, to find the name that has changed or the folder
 
 **Cost.** A round trip or so in those races.
 
-**Test.** `test_racing_clients_get_only_the_errors_of_a_local_disk` in `tests/system/test_mount_sharing.py`. In `tests/system/test_mount_folders.py`,
+**Test.** `test_racing_clients_get_only_the_errors_of_a_local_disk` in `tests/system/mount/test_mount_sharing.py`. In `tests/system/mount/test_mount_folders.py`,
 `test_a_folder_that_is_exchanged_during_every_walk_gives_no_estale` and the one after it lose the race every time.

@@ -14,5 +14,5 @@ path leads through the share. Those are [B13](a-late-batch-rolled-back-a-bystand
 
 **Cost.** A round trip for each read of such a file that follows a guess.
 
-**Test.** `test_a_failover_does_not_roll_back_a_reader_of_a_removed_local_file` in `tests/system/test_bystanders.py`.
+**Test.** `test_a_failover_does_not_roll_back_a_reader_of_a_removed_local_file` in `tests/system/rollback/test_needless_rollbacks.py`.
 The one after it is for a folder.

@@ -18,5 +18,5 @@ if it started between then and the new daemon, while anything is open on the dea
 **Cost.** A local file is made and removed for each file that is locked. If it cannot be made, the lock fails with
 ENOLCK. An undumpable bystander that started in that span is fenced too.
 
-**Test.** `test_a_holder_whose_daemon_was_restarted_is_fenced` in `tests/system/test_mount_killed_callers.py`. Also
-`test_a_holder_is_fenced_through_two_restarts_until_it_closes_and_nobody_else_is`. For undumpable holders, `tests/system/test_mount_unseen_callers.py`.
+**Test.** `test_a_holder_whose_daemon_was_restarted_is_fenced` in `tests/system/mount/test_mount_killed_callers.py`. Also
+`test_a_holder_is_fenced_through_two_restarts_until_it_closes_and_nobody_else_is`. For undumpable holders, `tests/system/mount/test_mount_unseen_callers.py`.

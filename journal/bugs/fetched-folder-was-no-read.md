@@ -14,4 +14,4 @@ as a read, but neither the client, for a folder by its number, nor the sequencer
 **Cost.** A job's batch is late, by a round trip, if a colleague has just fetched the name of a folder that it changes, even on the way to a file.
 An older server takes the report for a name.
 
-**Test.** The cases for folders of `test_a_change_is_not_backdated_past_a_look_whose_guess_was_wrong` in `tests/system/test_dates_and_holds.py`.
+**Test.** The cases for folders of `test_a_change_is_not_backdated_past_a_look_whose_guess_was_wrong` in `tests/system/rollback/test_backdated_batches.py`.

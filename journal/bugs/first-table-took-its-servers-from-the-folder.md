@@ -12,4 +12,4 @@ If the first volume was made with a copy that was indeed old, a `chmod` above it
 
 **Cost.** The first `volume create` or `group add` waits up to 2 s longer if a server does not answer.
 
-**Test.** The two `test_the_first_volume_…` in `tests/system/test_membership.py`.
+**Test.** The two `test_the_first_volume_…` in `tests/system/cluster/test_membership.py`.

@@ -36,4 +36,4 @@ Commands that take longer than a round trip lose nothing.
 Since compilers' files count, even `make -s` takes those turns, unless the compiler has `-pipe`. On the large workspace, on 32 quiet cores over 60 ms, a
 full build takes 2.3 to 2.5 times local disk's time, where it took 1.3, and an incremental one 1.7 to 1.9, where it took 1.6.
 
-**Test.** The four `test_a_flag_on_the_share_is_not_seen_before_...` in `tests/system/test_outsiders_order.py`.
+**Test.** The four `test_a_flag_on_the_share_is_not_seen_before_...` in `tests/system/local_disk/test_outsiders_order.py`.

@@ -15,4 +15,4 @@ other programs have made under its own lease, as a read of the name `.`. A path 
 **Cost.** A job's batch is late, by a round trip, if a colleague has just asked for the attributes of a folder that it changes. A new name
 in a folder can wait up to 0.35 s for a job that has asked for them after a change on local disk. Older servers ignore the new report.
 
-**Test.** `test_a_folders_time_*` in `tests/system/test_outsiders_order.py`.
+**Test.** `test_a_folders_time_*` in `tests/system/local_disk/test_outsiders_order.py`.

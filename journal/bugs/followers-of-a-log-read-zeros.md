@@ -15,5 +15,5 @@ Linux 5.16 the drop could deadlock with `lseek`, so there the bug remains.
 
 **Cost.** A thread and an `open` each time that growth is seen.
 
-**Test.** `test_followers_of_a_colleagues_log_read_no_zeros` in `tests/system/test_mount_reading.py`. Also
+**Test.** `test_followers_of_a_colleagues_log_read_no_zeros` in `tests/system/mount/test_mount_reading.py`. Also
 `test_a_follower_reads_no_zeros_while_another_program_looks_at_the_log`.

@@ -18,6 +18,6 @@ each other. So a refused group whose servers were given a new prefix one by one 
 **Cost.** None.
 
 **Test.** `test_a_second_group_is_refused_though_it_reads_the_log_while_it_waits_for_another_member` forces the race with a silent member.
-`test_a_refused_group_serves_once_its_servers_have_been_given_a_new_prefix_one_by_one` shows the rest. Both are in `tests/system/test_outside_etcd.py`.
+`test_a_refused_group_serves_once_its_servers_have_been_given_a_new_prefix_one_by_one` shows the rest. Both are in `tests/system/cluster/test_outside_etcd.py`.
 
 **Wrong guesses.** We wondered whether CI used another etcd. The race needs no such difference.

@@ -12,4 +12,4 @@ have been enough, since jobs, imports and clones write through the daemon.
 
 **Cost.** A line with such an option no longer mounts.
 
-**Test.** `tests/system/test_operating.py`: `test_a_share_that_fstab_mounts_read_only_is_not_written` and the one after it.
+**Test.** `tests/system/operating/test_procedures_of_the_guide.py`: `test_a_share_that_fstab_mounts_read_only_is_not_written` and the one after it.

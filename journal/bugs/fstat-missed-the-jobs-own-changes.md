@@ -12,4 +12,4 @@ file. But a change by name is noted only for a file that the job has inherited.
 
 **Cost.** A round trip for such an `fstat`.
 
-**Test.** The first in `tests/system/test_files_of_plain_programs.py`.
+**Test.** The first in `tests/system/jobs/test_files_of_plain_programs.py`.

@@ -18,4 +18,4 @@ changes that nobody looks for go without, if they destroy nothing that is older 
 
 **Cost.** One rollback when it happens, and a checkpoint for each turn from output to `$TMPDIR`.
 
-**Test.** `test_a_removal_that_waits_for_a_full_terminal_holds_up_no_other_process` in `tests/system/test_originals_and_copies.py`.
+**Test.** `test_a_removal_that_waits_for_a_full_terminal_holds_up_no_other_process` in `tests/system/rollback/test_originals_and_copies.py`.

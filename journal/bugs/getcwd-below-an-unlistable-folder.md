@@ -13,4 +13,4 @@ the notes were a cache of 256, and the error came back after hundreds of such fo
 
 **Cost.** Paths that end in such a parent are walked anew each time.
 
-**Test.** `test_getcwd_works_after_entering_a_folder_by_a_link` in `tests/system/test_job_paths.py`, and the next two.
+**Test.** `test_getcwd_works_after_entering_a_folder_by_a_link` in `tests/system/files/test_job_paths.py`, and the next two.

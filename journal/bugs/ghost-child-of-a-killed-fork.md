@@ -14,4 +14,4 @@ failed fork.
 
 **Cost.** None.
 
-**Test.** `test_a_process_that_is_killed_in_fork_leaves_no_child_that_never_was` in `tests/system/test_process_deaths.py`.
+**Test.** `test_a_process_that_is_killed_in_fork_leaves_no_child_that_never_was` in `tests/system/processes/test_process_deaths.py`.

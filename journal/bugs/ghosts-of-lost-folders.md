@@ -13,4 +13,4 @@ it. The table shows the work as unfinished until it is done, so the command can 
 
 **Cost.** None.
 
-**Test.** The tests of restored folders in `tests/system/test_ghosts.py`.
+**Test.** The tests of restored folders in `tests/system/volumes/test_replicas_of_ancestor_directories.py`.

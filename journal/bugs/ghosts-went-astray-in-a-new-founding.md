@@ -23,5 +23,5 @@ ghost had been compared. We did not build that: a volume whose folders above are
 **Cost.** That wait, which the operator can end. One small request between servers each second, for each folder above each volume. Two messages are new in version 8:
 `AskGhost` and `SettleAgain`.
 
-**Test.** `test_a_volume_goes_by_the_true_mode_of_the_folder_above_after_a_new_founding` in `tests/system/test_ghosts.py`.
+**Test.** `test_a_volume_goes_by_the_true_mode_of_the_folder_above_after_a_new_founding` in `tests/system/volumes/test_replicas_of_ancestor_directories.py`.
 `test_a_volume_that_has_lost_the_closing_of_a_folder_above_stays_closed` shows the wait, and its case `rolled back` is the expected failure.

@@ -12,4 +12,4 @@ handed over only 64, and passed the rest on as new.
 
 **Cost.** None.
 
-**Test.** `test_signals_to_a_group_are_not_doubled_by_a_rollback` in `tests/system/test_process_groups.py`.
+**Test.** `test_signals_to_a_group_are_not_doubled_by_a_rollback` in `tests/system/processes/test_process_groups.py`.

@@ -20,4 +20,4 @@ If that group was cut off just then, the restore says that the volume is half ma
 
 **Cost.** `volume create` waits 5 s longer for a half-made volume whose group is down.
 
-**Test.** `test_a_volume_whose_group_stopped_just_after_it_was_made_keeps_its_path` and the two after it, in `test_tables_of_lost_times.py`.
+**Test.** `test_a_volume_whose_group_stopped_just_after_it_was_made_keeps_its_path` and the two after it, in `test_volume_tables_after_an_old_disk.py`.

@@ -15,5 +15,5 @@ name, that its group has not been removed.
 
 **Cost.** One listing for each half-made volume.
 
-**Test.** `tests/system/test_counting_copies.py`: `test_a_group_is_not_removed_with_a_volume_that_users_have_written_to` and the
+**Test.** `tests/system/cluster/test_counts_of_volume_replicas.py`: `test_a_group_is_not_removed_with_a_volume_that_users_have_written_to` and the
 one after it.

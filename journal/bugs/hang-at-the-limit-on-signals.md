@@ -13,4 +13,4 @@ call waits for its verdict.
 **Cost.** At that limit, a program with threads waits at each guess. One that changes the protection of shared memory
 must freeze them, and ends the job with a message.
 
-**Test.** `test_a_job_does_not_hang_when_no_more_signals_can_be_queued` in `tests/system/test_job_limits.py`.
+**Test.** `test_a_job_does_not_hang_when_no_more_signals_can_be_queued` in `tests/system/jobs/test_job_limits.py`.

@@ -12,4 +12,4 @@ which was as true of the new folder.
 
 **Cost.** One more look for each such change outside the job's own folders.
 
-**Test.** `test_held_creations_do_not_go_into_a_folder_that_their_path_no_longer_leads_to` in `tests/system/test_job_paths.py`.
+**Test.** `test_held_creations_do_not_go_into_a_folder_that_their_path_no_longer_leads_to` in `tests/system/files/test_job_paths.py`.

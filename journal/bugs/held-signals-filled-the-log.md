@@ -14,4 +14,4 @@ up to 32 blocked signals 63 and 64, and the log had just 32 slots.
 **Cost.** Another kilobyte of the job's memory for each process.
 
 **Test.** `test_a_handled_signal_outlasts_a_rollback_beside_all_the_blocked_ones_that_can_be_held` in
-`tests/system/test_outsiders_signals.py`.
+`tests/system/processes/test_outsiders_signals.py`.

@@ -12,4 +12,4 @@ idle.
 
 **Cost.** None at the default of 60 s.
 
-**Test.** `tests/system/test_short_lock_leases.py`.
+**Test.** `tests/system/locks/test_short_lock_leases.py`.

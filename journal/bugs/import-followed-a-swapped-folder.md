@@ -14,4 +14,4 @@ that made it.
 
 **Cost.** A few more system calls for each file. Both commands need `/proc`.
 
-**Test.** `tests/system/test_hostile_names.py`: `test_an_import_by_root_gives_a_user_no_file_of_roots` and the one after it.
+**Test.** `tests/system/security/test_hostile_names.py`: `test_an_import_by_root_gives_a_user_no_file_of_roots` and the one after it.

@@ -14,4 +14,4 @@ process's copy of `O_APPEND` counts only while setting it is held.
 
 **Cost.** A round trip in those cases.
 
-**Test.** `tests/system/test_inherited_files.py`.
+**Test.** `tests/system/files/test_inherited_files.py`.

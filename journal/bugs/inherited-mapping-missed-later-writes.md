@@ -13,4 +13,4 @@ was kept on the mount.
 
 **Cost.** The job's later uses of that file wait, as on the mount. With 256 files on the mount at once, such an `mmap` fails with `ENFILE`, as others do.
 
-**Test.** The `mapping, then` cases in `tests/system/test_inherited_files.py`, alone and with many other files.
+**Test.** The `mapping, then` cases in `tests/system/files/test_inherited_files.py`, alone and with many other files.

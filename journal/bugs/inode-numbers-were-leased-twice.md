@@ -18,4 +18,4 @@ folders are skipped likewise, or the copies would ignore the next.
 server reads its leases when it starts.
 
 **Test.** `test_what_is_saved_after_a_new_founding_is_saved_and_spoils_no_other_file` and
-`test_a_single_server_with_an_older_disk_spoils_nothing_in_other_groups` in `test_new_foundings.py`.
+`test_a_single_server_with_an_older_disk_spoils_nothing_in_other_groups` in `test_bootstrap_after_lost_disks.py`.

@@ -13,4 +13,4 @@ waits for before it takes input.
 
 **Cost.** None.
 
-**Test.** `test_a_process_with_an_interval_timer_can_take_input_after_a_rollback` in `tests/system/test_interrupted_calls.py`.
+**Test.** `test_a_process_with_an_interval_timer_can_take_input_after_a_rollback` in `tests/system/processes/test_interrupted_calls.py`.

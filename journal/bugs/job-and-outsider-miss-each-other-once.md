@@ -32,5 +32,5 @@ the `mkdir` was saved, and the table above does not say when it ended. So this s
 
 **Cost.** None.
 
-**Test.** `test_a_job_and_an_outsider_never_miss_each_other_...` in `tests/system/test_dates_and_holds.py` plays the scene, and has never failed.
+**Test.** `test_a_job_and_an_outsider_never_miss_each_other_...` in `tests/system/rollback/test_backdated_batches.py` plays the scene, and has never failed.
 `./dev history --trials crowd` reports it as "no order, with local disk", with no "two readers disagree" in the same trial.

@@ -12,4 +12,4 @@ ended with a message. The [fix for k20](watchers-hear-a-wrong-guess.md) brought 
 
 **Cost.** A round trip for writing to an executable file in `$TMPDIR` whose creation has been confirmed. Linkers remove their output first.
 
-**Test.** `test_a_temporary_program_that_an_outsider_runs_is_replaced_and_not_written` in `tests/system/test_file_details.py`.
+**Test.** `test_a_temporary_program_that_an_outsider_runs_is_replaced_and_not_written` in `tests/system/files/test_file_details.py`.

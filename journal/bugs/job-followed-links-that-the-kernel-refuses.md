@@ -15,5 +15,5 @@ the share. For a link it is asked with `openat2` and `RESOLVE_NO_SYMLINKS`, whic
 
 **Cost.** Four more system calls for each local link that is followed by hand. The calls that a rule concerns wait.
 
-**Test.** `tests/system/test_protected_names.py`, where a seccomp filter stands in for the settings, and
+**Test.** `tests/system/files/test_protected_names.py`, where a seccomp filter stands in for the settings, and
 `test_a_job_follows_no_symlink_that_the_kernel_would_refuse`.

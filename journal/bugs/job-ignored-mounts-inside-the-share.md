@@ -15,4 +15,4 @@ device, it says so and runs the command on the plain mount. Crossing such mounts
 
 **Cost.** While such a mount exists, no job that sees it runs ahead.
 
-**Test.** The first two tests of `tests/system/test_job_paths.py`.
+**Test.** The first two tests of `tests/system/files/test_job_paths.py`.

@@ -13,5 +13,5 @@ covered name goes on from the mount's path, as on local disk, and `..` at its to
 **Cost.** Each path into such a mount is walked by the kernel through the plain mount. While there has been one, walks are
 not remembered.
 
-**Test.** `test_a_job_sees_a_file_system_that_is_mounted_inside_the_share_while_it_runs` in `tests/system/test_job_paths.py`,
+**Test.** `test_a_job_sees_a_file_system_that_is_mounted_inside_the_share_while_it_runs` in `tests/system/files/test_job_paths.py`,
 and `test_a_job_crosses_into_what_has_been_mounted_inside_the_share_and_back` in `test_bind_mounts.py`.

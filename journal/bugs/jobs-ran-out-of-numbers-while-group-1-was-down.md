@@ -17,6 +17,6 @@ Beginning every job with few would make an ordinary build wait for its superviso
 
 **Cost.** In such an outage a job asks its daemon once for every 32 files that it makes.
 
-**Test.** `test_any_number_of_jobs_start_in_a_healthy_volume_while_group_1_is_down` in `tests/system/test_numbers_in_later_volumes.py`.
+**Test.** `test_any_number_of_jobs_start_in_a_healthy_volume_while_group_1_is_down` in `tests/system/volumes/test_numbers_in_later_volumes.py`.
 
 **Wrong guesses.** A first loop ran `sh`, and hung at its 223rd job. That shell looks at `$PWD`, whose path passes through the root volume.

@@ -16,6 +16,6 @@ Batches whose guesses alone need that group are never held back (down7).
 **Cost.** Other jobs wait about 2 s for each 128 MiB that arrives before a sequencer has said that it needs that group. A job keeps its charge if one of its batches
 was on its way to that group as it went down.
 
-**Test.** `test_a_job_starts_in_a_healthy_volume_however_many_wait_for_another_group` in `tests/system/test_jobs_that_need_a_group_down.py`.
+**Test.** `test_a_job_starts_in_a_healthy_volume_however_many_wait_for_another_group` in `tests/system/volumes/test_jobs_that_need_a_group_down.py`.
 
 **Wrong guesses.** That forty jobs which write to the volume that is down would do. They did not.

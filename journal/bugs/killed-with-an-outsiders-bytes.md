@@ -14,4 +14,4 @@ written again, and for that moment only the victim has them. Going on would lose
 **Cost.** One more batch is awaited, and the supervisor keeps a descriptor while that pipe lasts.
 
 **Test.** `test_a_process_that_is_killed_as_it_gives_the_kernel_a_pipe_that_an_outsider_has_written_to` in
-`tests/system/test_killed_with_the_lock.py`.
+`tests/system/processes/test_killed_with_the_lock.py`.

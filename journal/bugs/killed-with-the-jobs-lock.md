@@ -20,5 +20,5 @@ short, but the journal's cap keeps all known ones far below that.
 **Cost.** A call before every store in the runtime, which is 15% larger. The job's memory for the journal and pipes is 1 GiB,
 from 1,152 MiB. After such a kill the job stands still for 0.1 s.
 
-**Test.** `tests/system/test_killed_with_the_lock.py`; `test_killing_one_process_from_outside_leaves_the_rest_of_the_job_alive`
-in `tests/system/test_outsiders_signals.py`; `tests/unit/state/store_log_test.cc`.
+**Test.** `tests/system/processes/test_killed_with_the_lock.py`; `test_killing_one_process_from_outside_leaves_the_rest_of_the_job_alive`
+in `tests/system/processes/test_outsiders_signals.py`; `tests/unit/state/store_log_test.cc`.

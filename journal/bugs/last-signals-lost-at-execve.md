@@ -11,5 +11,5 @@ Found by: a review of the known deviations in docs/system-calls.md
 
 **Cost.** None.
 
-**Test.** The case `last_signal_through_execve` in `tests/system/test_process_deviations.py`, and
-`test_one_of_the_last_two_signals_stays_pending_through_execve_and_a_rollback` in `tests/system/test_outsiders_signals.py`.
+**Test.** The case `last_signal_through_execve` in `tests/system/processes/test_process_deviations.py`, and
+`test_one_of_the_last_two_signals_stays_pending_through_execve_and_a_rollback` in `tests/system/processes/test_outsiders_signals.py`.

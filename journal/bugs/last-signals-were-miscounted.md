@@ -16,5 +16,5 @@ discards.
 **Cost.** 3.5 KiB for each thread.
 
 **Test.** `test_the_last_signal_is_not_lost_while_threads_wait_for_one_that_is_stalled`, and the case `discard` of
-`test_a_program_can_use_the_last_two_signals_in_every_way`, in `tests/system/test_outsiders_signals.py`. The races with a
+`test_a_program_can_use_the_last_two_signals_in_every_way`, in `tests/system/processes/test_outsiders_signals.py`. The races with a
 rollback have none.

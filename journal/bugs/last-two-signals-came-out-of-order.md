@@ -13,5 +13,5 @@ another place. `kill`, `sigqueue` and timers all leave that field 0.
 
 **Cost.** None.
 
-**Test.** The `order` and `signalfd_reads` cases in `tests/system/test_outsiders_signals.py`, and the last of
-`test_what_the_random_calls_found_and_is_still_open` in `tests/system/test_random_channels.py`.
+**Test.** The `order` and `signalfd_reads` cases in `tests/system/processes/test_outsiders_signals.py`, and the last of
+`test_what_the_random_calls_found_and_is_still_open` in `tests/system/channels/test_random_channels.py`.

@@ -16,4 +16,4 @@ thread's mask for the two itself, and holds blocked ones for `sigprocmask`, `sig
 **Cost.** None.
 
 **Test.** `test_a_handler_for_the_last_two_signals_runs_or_is_refused` and the two after it, in
-`tests/system/test_outsiders_signals.py`.
+`tests/system/processes/test_outsiders_signals.py`.

@@ -17,4 +17,4 @@ output would hold up those who heard only of its earlier steps.
 
 **Cost.** A copy of 100 bytes for each effect, and a barrier where news comes between a verdict and its release.
 
-**Test.** The first two tests of `tests/system/test_order_between_siblings.py`.
+**Test.** The first two tests of `tests/system/rollback/test_order_between_siblings.py`.

@@ -19,4 +19,4 @@ A store to a mapping that `mprotect` had since made read-only still overtook a l
 
 **Cost.** Such a call drops the file's pages.
 
-**Test.** `test_a_store_comes_before_a_later_call` and the test after it in `tests/system/test_mount_pages.py`, and `test_dots_cannot_be_looked_up_in_a_closed_folder` in `test_mount_folders.py`, an expected failure.
+**Test.** `test_a_store_comes_before_a_later_call` and the test after it in `tests/system/mount/test_mount_pages.py`, and `test_dots_cannot_be_looked_up_in_a_closed_folder` in `test_mount_folders.py`, an expected failure.

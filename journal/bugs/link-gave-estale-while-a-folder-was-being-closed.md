@@ -12,4 +12,4 @@ the change again, missed the look-ups. A path that never climbs to the closed fo
 
 **Cost.** In a second walk through `..`, a round trip more for each name.
 
-**Test.** `test_a_change_below_a_folder_that_is_being_closed_gives_eacces_or_works` in `tests/system/test_mount_folders.py`.
+**Test.** `test_a_change_below_a_folder_that_is_being_closed_gives_eacces_or_works` in `tests/system/mount/test_mount_folders.py`.

@@ -14,4 +14,4 @@ remain open (alast3): nothing keeps their last names, and to note them would cos
 
 **Cost.** That wait.
 
-**Test.** `test_a_link_in_proc_tells_the_name_of_what_has_been_removed` in `tests/system/test_local_files.py`.
+**Test.** `test_a_link_in_proc_tells_the_name_of_what_has_been_removed` in `tests/system/local_disk/test_local_files.py`.

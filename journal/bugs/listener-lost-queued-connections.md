@@ -16,4 +16,4 @@ see signals3.
 
 **Cost.** None.
 
-**Test.** `test_a_listener_that_turns_real_keeps_its_queued_connections` in `tests/system/test_channel_answers.py`.
+**Test.** `test_a_listener_that_turns_real_keeps_its_queued_connections` in `tests/system/channels/test_channel_answers.py`.

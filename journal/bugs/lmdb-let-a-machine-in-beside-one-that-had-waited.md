@@ -18,4 +18,4 @@ The file's magic number may not be saved yet.
 
 **Cost.** Another program that waits for just that lock, on a file with such a name, serves one machine at a time.
 
-**Test.** `test_lmdb_keeps_a_database_to_the_machine_that_has_waited_for_it` and the next three in `tests/system/test_locks_beside_mappings.py`.
+**Test.** `test_lmdb_keeps_a_database_to_the_machine_that_has_waited_for_it` and the next three in `tests/system/mmap/test_locks_beside_mappings.py`.

@@ -15,5 +15,5 @@ in a build is every compiler. Across 60 ms, 30 turns of `echo` and `sed` took 3.
 
 **Cost.** A round trip at such a look, if there are open guesses: in `free`, in a JVM as it starts, and in a `make -l` that reads `/proc/loadavg`.
 
-**Test.** `test_a_look_at_what_nearly_every_program_reads_follows_the_change_before_it` in `tests/system/test_outsiders_order.py`. The case of
+**Test.** `test_a_look_at_what_nearly_every_program_reads_follows_the_change_before_it` in `tests/system/local_disk/test_outsiders_order.py`. The case of
 libc's cache is expected to fail.

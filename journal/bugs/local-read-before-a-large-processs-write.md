@@ -13,4 +13,4 @@ promises nothing of a write until its file is closed. That excuse went on after 
 
 **Cost.** After such a call, a very large process takes a checkpoint or waits at its next read of an open local file.
 
-**Test.** `test_an_open_local_file_is_read_after_a_large_process_has_saved_its_write` in `tests/system/test_outsiders_order.py`.
+**Test.** `test_an_open_local_file_is_read_after_a_large_process_has_saved_its_write` in `tests/system/local_disk/test_outsiders_order.py`.

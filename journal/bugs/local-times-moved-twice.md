@@ -21,5 +21,5 @@ kept: no program that opens a local file for writing through Python would run ah
 files are in `$TMPDIR`. One that puts its objects on local disk waits once for each command, since a shell asks about its working folder:
 80 small files with `make -j8` across 60 ms took 2.2 to 2.8 s on a busy machine, and 1.7 to 2.0 s before. Three tests of what runs ahead on local disk now make the same changes by programs that do not ask.
 
-**Test.** `test_a_local_time_that_a_job_has_seen_stays` and the three after it, in `tests/system/test_outsiders_view.py`. The case
+**Test.** `test_a_local_time_that_a_job_has_seen_stays` and the three after it, in `tests/system/local_disk/test_outsiders_view.py`. The case
 with an empty file is expected to fail.

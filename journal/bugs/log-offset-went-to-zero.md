@@ -13,4 +13,4 @@ confirmed, but a batch with an effect that may fail makes all its output before 
 
 **Cost.** None.
 
-**Test.** `test_the_offset_follows_an_append_to_a_log_whose_batch_has_an_effect` in `tests/system/test_file_details.py`.
+**Test.** `test_the_offset_follows_an_append_to_a_log_whose_batch_has_an_effect` in `tests/system/files/test_file_details.py`.

@@ -13,4 +13,4 @@ learns of an unconfirmed write asks again whether it needs a check, also if its 
 
 **Cost.** Such a read waits for the release.
 
-**Test.** `tests/system/test_reads_during_a_release.py`.
+**Test.** `tests/system/local_disk/test_reads_during_a_release.py`.

@@ -15,4 +15,4 @@ own call found no room.
 **Cost.** Memory: up to 8 MiB over the budget for each file with such a call.
 
 **Test.** `test_a_long_append_goes_on_while_writes_that_wait_for_another_fill_the_budget` in
-`tests/system/test_mount_long_writes.py`.
+`tests/system/mount/test_mount_long_writes.py`.

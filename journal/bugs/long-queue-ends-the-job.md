@@ -16,4 +16,4 @@ when the backlog is full. The room is not reserved, so files that the supervisor
 **Cost.** Those clients wait for their guesses. If the listener then turns real, they are accepted before the older ones, like any that came
 through the kernel. That is listed under bchan4, and has an expected failure.
 
-**Test.** `test_a_queue_may_be_longer_than_the_limit_on_descriptors` in `tests/system/test_queued_connections.py`.
+**Test.** `test_a_queue_may_be_longer_than_the_limit_on_descriptors` in `tests/system/channels/test_queued_connections.py`.

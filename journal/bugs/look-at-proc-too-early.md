@@ -16,5 +16,5 @@ So do the table of mounts, cgroups, and the machine's settings. Libraries read a
 **Cost.** A round trip for such a look after a guess. A JVM, or whatever else reads its cgroup's limits, pays that as it starts. So do coreutils in a container
 whose kernel has SELinux, where they read the mounts.
 
-**Test.** `test_a_look_at_proc_follows_the_change_before_it` and the test after it, in `tests/system/test_outsiders_order.py`.
+**Test.** `test_a_look_at_proc_follows_the_change_before_it` and the test after it, in `tests/system/local_disk/test_outsiders_order.py`.
 Also `test_a_look_at_the_table_of_mounts_...` and the test after it.

@@ -22,4 +22,4 @@ disk), with 2,400 forks for checkpoints in place of 1,500, and as many turns as 
 Over a link slower than that 0.35 s, or in a virtual machine that relies on no holds, each turn from output to a look at the share takes a round trip.
 That made the test of e18 overrun its limit. So a loop with one scratch file at a time now [leaves it unnamed](no-space-on-a-disk-with-room.md) for this reason too.
 
-**Test.** `test_of_a_job_that_prints_and_looks_for_a_flag_...` and the test after it, in `tests/system/test_outsiders_order.py`.
+**Test.** `test_of_a_job_that_prints_and_looks_for_a_flag_...` and the test after it, in `tests/system/local_disk/test_outsiders_order.py`.

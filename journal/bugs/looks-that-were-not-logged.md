@@ -12,4 +12,4 @@ path. So it was with the links in `/proc/self`, and with `SEEK_HOLE` in a file t
 
 **Cost.** One more walk for such a path, while the process has anything unconfirmed.
 
-**Test.** The last four cases of `test_a_look_follows_the_change_before_it` in `tests/system/test_uncommon_looks.py`.
+**Test.** The last four cases of `test_a_look_follows_the_change_before_it` in `tests/system/local_disk/test_order_of_uncommon_local_reads.py`.

@@ -17,5 +17,5 @@ its private files, and libc's `gconv-modules.cache`, which nearly every program 
 **Cost.** A round trip for a load that follows a guess, where a store paid it already. A process that keeps a local file mapped shared and
 read-only, outside the system's folders, no longer runs ahead: a JVM in `/opt` is one. One in `/usr` waits a round trip after held output or a held local change.
 
-**Test.** `test_a_lock_on_the_share_guards_a_mapped_local_counter` and the test after it, in `tests/system/test_outsiders_order.py`.
+**Test.** `test_a_lock_on_the_share_guards_a_mapped_local_counter` and the test after it, in `tests/system/local_disk/test_outsiders_order.py`.
 Also `test_a_load_from_a_mapped_installed_file_follows_the_change_before_it`.

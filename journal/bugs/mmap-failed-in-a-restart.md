@@ -17,6 +17,6 @@ as did the `newfstatat` for a mapped file in `status.cc`. By reading, so did `ch
 A truncation is not tried again, since the first may have been saved, and a second would cut off what a colleague has written since.
 
 **Test.** `test_mmap_outlasts_a_restart`, in
-`tests/system/test_shared_files_across_restarts.py`.
+`tests/system/restarts/test_shared_files_across_restarts.py`.
 
 **Wrong guesses.** Pausing the daemon before one `mmap`, and then killing it, does not show it. So the test loops.

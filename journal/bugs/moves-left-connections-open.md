@@ -12,4 +12,4 @@ them came with the fix for tops9, which asks each volume for its ghosts.
 
 **Cost.** After a move, one new connection to each server of each volume that has ghosts to compare.
 
-**Test.** `test_moves_of_a_volume_leave_no_descriptors_open` in `tests/system/test_server_descriptors.py`.
+**Test.** `test_moves_of_a_volume_leave_no_descriptors_open` in `tests/system/cluster/test_server_descriptors.py`.

@@ -12,4 +12,4 @@ A look that it answers then has no check left to be repeated by. The same went f
 
 **Cost.** Such a look waits, usually for microseconds. Names in `$TMPDIR` do not.
 
-**Test.** `test_a_job_that_has_seen_an_outsiders_flag_sees_what_came_before_it` in `tests/system/test_reads_during_a_release.py`.
+**Test.** `test_a_job_that_has_seen_an_outsiders_flag_sees_what_came_before_it` in `tests/system/local_disk/test_reads_during_a_release.py`.

@@ -18,5 +18,5 @@ nothing is spoiled.
 **Cost.** Those numbers, at most once for each start. After 350 leaps half are left.
 
 **Test.** `test_a_single_server_with_an_older_disk_spoils_nothing_in_other_groups`, which expected the `EIO` and now expects the save to
-work, and the tests in `test_tables_of_lost_times.py`, which now use their first client. `RefuseALeaseThatAnotherSessionHasBrought` in
+work, and the tests in `test_volume_tables_after_an_old_disk.py`, which now use their first client. `RefuseALeaseThatAnotherSessionHasBrought` in
 `volumes_test.cc` has taken over the check of the refusal.

@@ -13,4 +13,4 @@ way does not show ext4's `j`, `s`, `t` and `u`.
 
 **Cost.** Three more calls for each new local file, and a round trip in such a folder.
 
-**Test.** `test_a_new_local_file_inherits_the_attributes_of_its_folder` in `tests/system/test_file_details.py`.
+**Test.** `test_a_new_local_file_inherits_the_attributes_of_its_folder` in `tests/system/files/test_file_details.py`.

@@ -16,4 +16,4 @@ just before the output is made.
 
 **Cost.** While a terminal is stopped, a removal or overwrite by an unrelated process of the job waits too. Creating and appending do not.
 
-**Test.** `tests/system/test_copiers_and_removers.py`, above all `output-terminal-kill`.
+**Test.** `tests/system/rollback/test_copiers_and_removers.py`, above all `output-terminal-kill`.

@@ -11,4 +11,4 @@ Found by: the review that listed the bugs
 
 **Cost.** None.
 
-**Test.** `test_a_critical_alert_fires_when_a_whole_group_is_down` in `test_operating.py`.
+**Test.** `test_a_critical_alert_fires_when_a_whole_group_is_down` in `test_procedures_of_the_guide.py`.

@@ -12,4 +12,4 @@ had no spare.
 
 **Cost.** None.
 
-**Test.** `test_monitoring_notices_a_server_that_has_lost_its_vote` in `test_operating.py`.
+**Test.** `test_monitoring_notices_a_server_that_has_lost_its_vote` in `test_procedures_of_the_guide.py`.

@@ -15,6 +15,6 @@ back a close. A process whose memory cannot be read orders its own list likewise
 **Cost.** Not measured. The survey makes no more system calls than before.
 
 **Test.** `test_a_close_is_heard_though_the_writers_job_still_reads_the_file`, in
-`tests/system/test_closes_that_watchers_miss.py`.
+`tests/system/watches/test_closes_that_watchers_miss.py`.
 
 **Wrong guesses.** None.

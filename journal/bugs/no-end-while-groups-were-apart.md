@@ -13,4 +13,4 @@ any other, and after `patience` the stream fails with EIO.
 
 **Cost.** None.
 
-**Test.** `test_a_job_can_end_while_two_groups_cannot_reach_each_other` in `tests/system/test_operating.py`.
+**Test.** `test_a_job_can_end_while_two_groups_cannot_reach_each_other` in `tests/system/operating/test_procedures_of_the_guide.py`.

@@ -23,4 +23,4 @@ which the process needs twice as much evidence. A thousand rounds at 20 ms take 
 A batch may stay open 30 ms longer for such a file. An outsider who watches the job's own `$TMPDIR` with inotify does not hear of it, and
 finds the folder's time moved only once the batch is released. A job that watches anything itself makes no such guess.
 
-**Test.** The first three tests of `tests/system/test_full_local_disks.py`, with the original workload, and `tests/system/test_fleeting_files.py`.
+**Test.** The first three tests of `tests/system/local_disk/test_full_local_disks.py`, with the original workload, and `tests/system/test_fleeting_files.py`.

@@ -14,4 +14,4 @@ servers.
 
 **Cost.** `GroupEntry::numbers`, from format version 8.
 
-**Test.** `tests/system/test_operating.py` and `tests/system/test_revoking_servers.py`.
+**Test.** `tests/system/operating/test_procedures_of_the_guide.py` and `tests/system/security/test_revoking_servers.py`.

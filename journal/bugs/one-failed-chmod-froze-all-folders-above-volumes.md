@@ -12,6 +12,6 @@ comparison of ghosts, each second, mends a volume that has missed it.
 
 **Cost.** Such a volume keeps its loosened copy for about a second after it is back.
 
-**Test.** `test_a_folder_above_healthy_volumes_can_be_closed_while_another_group_is_down` in `tests/system/test_work_beside_a_group_down.py`.
+**Test.** `test_a_folder_above_healthy_volumes_can_be_closed_while_another_group_is_down` in `tests/system/volumes/test_work_beside_a_group_down.py`.
 
 **Elsewhere.** Each volume of a silent group cost that thread a second. A group is now waited for once in each try.

@@ -12,4 +12,4 @@ one inode in the copy.
 
 **Cost.** None.
 
-**Test.** `test_an_import_does_not_verify_one_file_as_the_copy_of_two` in `test_transfer.py`.
+**Test.** `test_an_import_does_not_verify_one_file_as_the_copy_of_two` in `test_import_and_export.py`.

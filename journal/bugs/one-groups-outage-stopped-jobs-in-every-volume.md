@@ -16,7 +16,7 @@ after Ctrl-C. The daemon now answers it as skipped once the job has gone on with
 **Cost.** Nothing while all servers answer. Three added fields between job and daemon.
 
 **Test.** `test_a_job_writes_a_healthy_volume_while_a_neighbour_waits_for_another_group`, the test after it, and
-`test_a_job_goes_on_once_its_reader_of_a_group_that_is_down_has_been_ended` in `tests/system/test_work_beside_a_group_down.py`.
+`test_a_job_goes_on_once_its_reader_of_a_group_that_is_down_has_been_ended` in `tests/system/volumes/test_work_beside_a_group_down.py`.
 
 **Elsewhere.** The one thread that recovers dead jobs' `$TMPDIR`s waited for a volume that was down. It now tries that folder again later.
 

@@ -15,4 +15,4 @@ before that server was added cannot tell.
 
 **Cost.** None.
 
-**Test.** `test_a_machine_that_left_one_group_can_join_another` in `tests/system/test_reused_addresses.py`.
+**Test.** `test_a_machine_that_left_one_group_can_join_another` in `tests/system/cluster/test_reused_addresses.py`.

@@ -15,7 +15,7 @@ attributes there gets `ETIMEDOUT`, which that server turns into "try again later
 
 **Cost.** NFS machines poll during such an outage, and may take some seconds to notice its end.
 
-**Test.** `test_a_file_moves_between_folders_while_a_move_waits_for_another_group` in `tests/system/test_gateway_rivals.py`.
+**Test.** `test_a_file_moves_between_folders_while_a_move_waits_for_another_group` in `tests/system/mount/test_gateway_rivals.py`.
 
 **Wrong guesses.** I expected `rpc.mountd` to stop the whole gateway while group 1 is down, once its exports had expired. A volume of another group was still served 25 s into such an outage.
 A first fix covered LOOKUP, GETATTR and RENAME, and failed: the kernel also asks for the access list under that lock.

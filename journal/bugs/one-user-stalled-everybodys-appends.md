@@ -15,4 +15,4 @@ the others who use that folder: the kernel has one lock for each.
 
 **Cost.** None.
 
-**Test.** The last two of `tests/system/test_shared_host_kernel.py`.
+**Test.** The last two of `tests/system/shared_host/test_shared_host_kernel.py`.

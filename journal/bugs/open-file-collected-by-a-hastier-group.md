@@ -13,4 +13,4 @@ it last.
 
 **Cost.** A few more messages, if groups differ.
 
-**Test.** `tests/system/test_unequal_groups.py`.
+**Test.** `tests/system/cluster/test_unequal_groups.py`.

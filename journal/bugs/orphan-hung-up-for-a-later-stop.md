@@ -11,4 +11,4 @@ Found by: a tester of the first fixes
 
 **Cost.** A round trip for such a stop.
 
-**Test.** `test_an_orphan_that_stops_after_its_parents_end_is_not_hung_up` in `tests/system/test_disturbed_calls.py`.
+**Test.** `test_an_orphan_that_stops_after_its_parents_end_is_not_hung_up` in `tests/system/processes/test_disturbed_calls.py`.

@@ -16,4 +16,4 @@ modes have changed. It keeps the outsider's changes to those.
 from then on, and its reads wait.
 
 **Test.** `test_an_outsider_who_opens_a_terminal_of_the_jobs_can_read_it` and
-`test_the_modes_that_an_outsider_gives_a_terminal_of_the_jobs_last` in `tests/system/test_channel_answers.py`.
+`test_the_modes_that_an_outsider_gives_a_terminal_of_the_jobs_last` in `tests/system/channels/test_channel_answers.py`.

@@ -16,5 +16,5 @@ removed file, which the relay cannot open, is left too.
 
 **Cost.** Such an unlock waits for the process's guesses, and then for the relay.
 
-**Test.** `test_an_outsider_gets_a_priority_inheriting_mutex_that_a_job_has_freed` in `tests/system/test_outsiders_signals.py`.
+**Test.** `test_an_outsider_gets_a_priority_inheriting_mutex_that_a_job_has_freed` in `tests/system/processes/test_outsiders_signals.py`.
 Its case with a thread is expected to fail.

@@ -29,5 +29,5 @@ are asked for by nearly every program as it starts, so those calls do not wait, 
 **Cost.** `nice` takes a round trip if it follows a change or held output. A look in `$TMPDIR` that follows held output can take a checkpoint. Unpacking a small archive there, reading it and removing it, 20 times across
 60 ms, took 3.1 s for 2.7 s. A build is no slower. If a sibling changes a file there just as it is looked at, the looker can be rolled back, as elsewhere on local disk.
 
-**Test.** The cases for `$TMPDIR` and the priority of `test_a_look_follows_the_change_before_it` in `tests/system/test_uncommon_looks.py`. What is left is in
+**Test.** The cases for `$TMPDIR` and the priority of `test_a_look_follows_the_change_before_it` in `tests/system/local_disk/test_order_of_uncommon_local_reads.py`. What is left is in
 `test_a_look_at_what_an_outsider_has_done_to_the_job_...`, an expected failure.

@@ -14,4 +14,4 @@ its own folders, ends their privacy.
 **Cost.** Such a job pays for `$TMPDIR` as for any local folder until it ends.
 
 **Test.** `test_an_outsiders_lock_holds_on_a_file_that_is_in_the_jobs_own_folder_too` in
-`tests/system/test_outsiders_view.py`.
+`tests/system/local_disk/test_outsiders_view.py`.

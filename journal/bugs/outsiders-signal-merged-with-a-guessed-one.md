@@ -14,4 +14,4 @@ takes that signal at once. One that is not blocked is still pending for the micr
 
 **Cost.** A round trip for such a signal, if there are open guesses. Real-time signals queue, and do not wait.
 
-**Test.** `test_an_outsiders_signal_survives_the_rollback_of_one_with_its_number` in `tests/system/test_outsiders_signals.py`.
+**Test.** `test_an_outsiders_signal_survives_the_rollback_of_one_with_its_number` in `tests/system/processes/test_outsiders_signals.py`.

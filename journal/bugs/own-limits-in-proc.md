@@ -15,4 +15,4 @@ the kernel's file is now read, as before. `stat` and `status` cannot do without 
 
 **Cost.** None.
 
-**Test.** The cases `low_limit_on_files` and `own_limits_in_proc` in `tests/system/test_process_deviations.py`.
+**Test.** The cases `low_limit_on_files` and `own_limits_in_proc` in `tests/system/processes/test_process_deviations.py`.

@@ -13,4 +13,4 @@ not reproduced, so the test keeps its mark.
 
 **Cost.** One more round trip in a client's first large upload.
 
-**Test.** `test_a_clients_first_upload_over_a_slow_link_is_not_sent_twice` in `tests/system/test_ended_jobs.py`.
+**Test.** `test_a_clients_first_upload_over_a_slow_link_is_not_sent_twice` in `tests/system/jobs/test_ended_jobs.py`.

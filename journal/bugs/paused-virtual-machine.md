@@ -16,4 +16,4 @@ is there to save. So a client in a virtual machine takes no leases and asks for 
 **Cost.** Speed, in a virtual machine without that line: each call on the plain mount takes a round trip, and so does each turn of a job that
 changes local disk and then reads the share (`--private` avoids that). The lab sets the key, since its servers stop when its clients do.
 
-**Test.** `tests/system/test_paused_machines.py`. The history's stopped clock now strikes a client that has not been given that word.
+**Test.** `tests/system/cache/test_paused_machines.py`. The history's stopped clock now strikes a client that has not been given that word.

@@ -14,4 +14,4 @@ does.
 
 **Cost.** A trap for each private futex call in a mapping that the runtime tracks.
 
-**Test.** `test_a_private_futex_works_in_shared_memory` in `tests/system/test_kernel_state.py`.
+**Test.** `test_a_private_futex_works_in_shared_memory` in `tests/system/rollback/test_kernel_state.py`.

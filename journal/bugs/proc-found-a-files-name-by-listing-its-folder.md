@@ -16,4 +16,4 @@ The folders above are still found by listings.
 
 **Cost.** A hash of the last name at each `open` on the share. The job's lock at the first `execve` of a program there, and at an `open` in a folder that cannot be listed. Not timed.
 
-**Test.** The first four in `tests/system/test_loading_programs.py`.
+**Test.** The first four in `tests/system/jobs/test_loading_programs.py`.

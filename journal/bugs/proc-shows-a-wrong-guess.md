@@ -17,5 +17,5 @@ only what is certain.
 
 **Cost.** None.
 
-**Test.** `test_proc_shows_nothing_that_came_of_a_wrong_guess` in `tests/system/test_outsiders_view.py`, which is expected to
+**Test.** `test_proc_shows_nothing_that_came_of_a_wrong_guess` in `tests/system/local_disk/test_outsiders_view.py`, which is expected to
 fail.

@@ -12,4 +12,4 @@ address space. `munmap` held that lock while its page waited for the turn.
 
 **Cost.** None.
 
-**Test.** `test_a_gathering_write_and_an_munmap_do_not_deadlock` in `tests/system/test_mount_long_writes.py`.
+**Test.** `test_a_gathering_write_and_an_munmap_do_not_deadlock` in `tests/system/mount/test_mount_long_writes.py`.

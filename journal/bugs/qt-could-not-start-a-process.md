@@ -11,4 +11,4 @@ Found by: the review that listed the bugs
 
 **Cost.** None.
 
-**Test.** `test_a_program_that_finds_pidfds_can_start_a_child` in `tests/system/test_process_groups.py`.
+**Test.** `test_a_program_that_finds_pidfds_can_start_a_child` in `tests/system/processes/test_process_groups.py`.

@@ -15,5 +15,5 @@ gives later clients the caller's credentials, so there it is done only by the pr
 
 **Cost.** During the move an outsider can connect who would have had to wait.
 
-**Test.** `test_connections_keep_their_order_when_the_backlog_is_lowered` in `tests/system/test_queued_connections.py`, and the next,
+**Test.** `test_connections_keep_their_order_when_the_backlog_is_lowered` in `tests/system/channels/test_queued_connections.py`, and the next,
 whose `child` case is expected to fail.

@@ -12,4 +12,4 @@ hid that name, but the calls that receive did not.
 
 **Cost.** None.
 
-**Test.** `test_a_queued_unix_client_that_has_no_name_is_given_none` in `tests/system/test_queued_connections.py`.
+**Test.** `test_a_queued_unix_client_that_has_no_name_is_given_none` in `tests/system/channels/test_queued_connections.py`.

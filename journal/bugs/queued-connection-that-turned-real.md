@@ -19,7 +19,7 @@ on open files (bchan1), workers got another client's credentials (bchan2), and t
 **Cost.** None.
 
 **Test.** `test_a_queued_connection_that_has_turned_real_is_like_any_other` and the one after it, in
-`tests/system/test_channel_answers.py`, which may fail. The `client` cases of `tests/system/test_queued_connections.py` fail with
+`tests/system/channels/test_channel_answers.py`, which may fail. The `client` cases of `tests/system/channels/test_queued_connections.py` fail with
 the attempt, and pass without it.
 
 **Since.** [Fixed](../channels-with-addresses.md): connections are no longer imitated.

@@ -13,4 +13,4 @@ asks for over 256 bytes, up to which the kernel never stops, and then takes the 
 
 **Cost.** The other threads' calls wait while a read is made again. A long `getrandom` takes a trap.
 
-**Test.** `test_another_threads_checkpoint_does_not_shorten_a_read_of_random_bytes` in `tests/system/test_disturbed_calls.py`.
+**Test.** `test_another_threads_checkpoint_does_not_shorten_a_read_of_random_bytes` in `tests/system/processes/test_disturbed_calls.py`.

@@ -26,6 +26,6 @@ give the kernel a member that it has closed. Doing that at the close would cost 
 **Cost.** A round trip for a Unix datagram to an outsider, as to syslog, and for the first write to an outside stream after
 the closing of another.
 
-**Test.** `tests/system/test_random_channels.py`, at 0 ms, at 4 ms and under `--chaos`.
+**Test.** `tests/system/channels/test_random_channels.py`, at 0 ms, at 4 ms and under `--chaos`.
 
 **Since.** local10 is [fixed](../channels-with-addresses.md).

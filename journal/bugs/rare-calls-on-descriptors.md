@@ -14,4 +14,4 @@ copy left rights to its first read and write. The two `fcntl` calls were made on
 
 **Cost.** Those two `fcntl` calls wait a round trip on a file of the share.
 
-**Test.** `test_rare_calls_on_descriptors_answer_as_linux_does` in `tests/system/test_file_details.py`.
+**Test.** `test_rare_calls_on_descriptors_answer_as_linux_does` in `tests/system/files/test_file_details.py`.

@@ -20,6 +20,6 @@ no test was written for: the read leaves no dependency, so a reader would keep a
 
 **Cost.** Those waits. A pipe of the job's that is read with `RWF_NOWAIT` becomes the kernel's.
 
-**Test.** `tests/system/test_rare_file_calls.py`.
+**Test.** `tests/system/files/test_rare_file_calls.py`.
 
 **Since.** files1 is [fixed](../proc-of-other-processes.md).

@@ -19,5 +19,5 @@ so it accepts no job that it would have refused.
 
 **Cost.** Such a change can take one more round trip. `make -j4` of 40 files at 60 ms takes as long as before, with holds and without.
 
-**Test.** `test_a_guess_that_is_checked_again_is_not_failed_by_a_siblings_later_change` in `tests/system/test_paused_machines.py`, and eight seeds
+**Test.** `test_a_guess_that_is_checked_again_is_not_failed_by_a_siblings_later_change` in `tests/system/cache/test_paused_machines.py`, and eight seeds
 at the end of `tests/unit/test_simulator.py`.

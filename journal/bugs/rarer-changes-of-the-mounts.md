@@ -13,4 +13,4 @@ Before it enters a mount inside the share, the job sees whether that is still th
 
 **Cost.** Those renames wait. While something else covers the share, a job goes on in the folder where it works, but is ended with a message by a call that must go through the mount.
 
-**Test.** `test_a_job_follows_rarer_changes_of_the_mounts` and the two after it in `tests/system/test_bind_mounts.py`.
+**Test.** `test_a_job_follows_rarer_changes_of_the_mounts` and the two after it in `tests/system/files/test_bind_mounts.py`.

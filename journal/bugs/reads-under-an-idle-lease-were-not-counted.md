@@ -16,5 +16,5 @@ have refused dates without ever recalling the lease.
 
 **Cost.** The first batch to meet an idle client's lease is judged twice.
 
-**Test.** The two tests about a lease whose term is over in `tests/system/test_leases_and_order.py`, and
+**Test.** The two tests about a lease whose term is over in `tests/system/cache/test_leases_and_order.py`, and
 `ReadsUnderALeaseWhoseTermIsOverMakeAnEarlierChangeLate`.

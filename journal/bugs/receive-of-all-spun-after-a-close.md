@@ -15,4 +15,4 @@ those of a read.
 **Cost.** None.
 
 **Test.** `test_a_receive_of_all_goes_on_when_another_thread_closes_the_number` and
-`test_a_splice_keeps_its_source_when_another_thread_closes_the_number` in `tests/system/test_disturbed_calls.py`.
+`test_a_splice_keeps_its_source_when_another_thread_closes_the_number` in `tests/system/processes/test_disturbed_calls.py`.

@@ -12,4 +12,4 @@ reaped already and its pid given to a living process of the job.
 
 **Cost.** None.
 
-**Test.** `test_relays_and_checkpoints_do_not_use_up_a_programs_pids` in `tests/system/test_process_groups.py`.
+**Test.** `test_relays_and_checkpoints_do_not_use_up_a_programs_pids` in `tests/system/processes/test_process_groups.py`.

@@ -17,4 +17,4 @@ before its backlog arose delays the job's later batches too.
 
 **Test.** `test_a_file_is_not_removed_while_its_copy_waits_in_the_supervisors_memory` and
 `test_a_file_stays_while_its_copy_finds_that_an_outsider_has_filled_the_pipe`, in
-`tests/system/test_originals_and_copies.py`.
+`tests/system/rollback/test_originals_and_copies.py`.

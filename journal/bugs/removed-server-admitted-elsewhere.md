@@ -15,5 +15,5 @@ table, with the removals that only the first group's membership knows of, and ea
 
 **Cost.** `cluster add` and `remove` need the root volume to have a sequencer. A removal changes the office caches' keys.
 
-**Test.** `tests/system/test_revoking_servers.py`, `test_a_removed_server_is_kept_out_of_a_group_that_is_added_later`, and
+**Test.** `tests/system/security/test_revoking_servers.py`, `test_a_removed_server_is_kept_out_of_a_group_that_is_added_later`, and
 `test_a_server_that_is_removed_with_another_servers_folder_is_revoked_in_every_group`.

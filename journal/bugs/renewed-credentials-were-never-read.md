@@ -13,4 +13,4 @@ for the same uid. A shared host does so for each of its users.
 
 **Cost.** Four small files are read for each connection.
 
-**Test.** `tests/system/test_operating.py`: `test_renewed_credentials_are_used`, and the same for a shared host.
+**Test.** `tests/system/operating/test_procedures_of_the_guide.py`: `test_renewed_credentials_are_used`, and the same for a shared host.

@@ -13,4 +13,4 @@ Nothing shows whether a child's change to the share carries the name.
 
 **Cost.** A silent build whose driver uses other names in `$TMPDIR` takes a turn for each command in each job slot, as one that prints its commands does.
 
-**Test.** `test_a_request_on_the_share_is_not_seen_before_the_temporary_file_that_it_names` in `tests/system/test_outsiders_order.py`.
+**Test.** `test_a_request_on_the_share_is_not_seen_before_the_temporary_file_that_it_names` in `tests/system/local_disk/test_outsiders_order.py`.

@@ -17,4 +17,4 @@ them.
 **Cost.** If such a group is gone for good, the operator must delete its addresses from the folder. The message says so.
 
 **Test.** `test_commands_wait_for_a_group_that_the_first_has_forgotten` in `test_restores_of_volumes.py`, and the cases `at once` in
-`test_ghosts.py`.
+`test_replicas_of_ancestor_directories.py`.

@@ -15,4 +15,4 @@ parent's mtime is put back in the batch that changes it.
 
 **Cost.** Two more commits for each volume. A restore of several volumes that 0.2 began is finished with `--volume`.
 
-**Test.** `tests/system/test_restores.py`, which also kills a restore at one message after another.
+**Test.** `tests/system/backup/test_restores.py`, which also kills a restore at one message after another.

@@ -14,5 +14,5 @@ servers pass over revoked numbers.
 
 **Cost.** An added field in the backup.
 
-**Test.** `test_a_restore_does_not_revoke_the_new_clusters_own_servers` in `tests/system/test_restores.py`, and
-`tests/system/test_revoking_servers.py`.
+**Test.** `test_a_restore_does_not_revoke_the_new_clusters_own_servers` in `tests/system/backup/test_restores.py`, and
+`tests/system/security/test_revoking_servers.py`.

@@ -13,4 +13,4 @@ revokes. A group that cannot reach the first one cannot know, and must still ser
 
 **Cost.** Such a server starts up to 2 s later while a server that it asks is silent.
 
-**Test.** `test_a_group_that_returns_never_admits_a_user_who_was_revoked_meanwhile` in `tests/system/test_revoking_servers.py`.
+**Test.** `test_a_group_that_returns_never_admits_a_user_who_was_revoked_meanwhile` in `tests/system/security/test_revoking_servers.py`.

@@ -14,5 +14,5 @@ The same report suspected that `link` of a file that a colleague keeps replacing
 
 **Cost.** None.
 
-**Test.** The case *rmdir* of `test_a_change_below_a_folder_that_is_being_closed_gives_eacces_or_works` in `tests/system/test_mount_folders.py`. It is a race: at twice the length it failed
+**Test.** The case *rmdir* of `test_a_change_below_a_folder_that_is_being_closed_gives_eacces_or_works` in `tests/system/mount/test_mount_folders.py`. It is a race: at twice the length it failed
 in 10 of 24 runs without the fix, and in none of 12 with it.

@@ -13,5 +13,5 @@ received, and in `capset` are translated.
 
 **Cost.** Such a process waits a round trip at each guess from then on, as one with System V memory does. Its children do not.
 
-**Test.** `test_a_rollback_does_not_release_a_semaphore_that_the_process_holds` in `tests/system/test_kernel_state.py`;
-`test_what_the_kernel_keeps_for_a_process_outlasts_a_rollback` in `tests/system/test_kernel_state.py`.
+**Test.** `test_a_rollback_does_not_release_a_semaphore_that_the_process_holds` in `tests/system/rollback/test_kernel_state.py`;
+`test_what_the_kernel_keeps_for_a_process_outlasts_a_rollback` in `tests/system/rollback/test_kernel_state.py`.

@@ -23,4 +23,4 @@ which they must survive.
 
 **Cost.** None.
 
-**Test.** `tests/system/test_unseen_rollbacks_of_disks.py`, expected to fail. The snapshot of memory is a paused server, whose lost future is played by a twin in a network of its own.
+**Test.** `tests/system/server_disks/test_unseen_rollbacks_of_disks.py`, expected to fail. The snapshot of memory is a paused server, whose lost future is played by a twin in a network of its own.

@@ -15,5 +15,5 @@ group's ids are kept for as long as it has a member.
 
 **Cost.** A checkpoint, at most, for a process that asks about the group of a speculative one.
 
-**Test.** `test_a_rollback_leaves_process_groups_as_the_truth_has_them` in `tests/system/test_process_groups.py`;
-`test_the_groups_of_300_processes_that_went_back_can_all_be_found` in `tests/system/test_process_groups.py`.
+**Test.** `test_a_rollback_leaves_process_groups_as_the_truth_has_them` in `tests/system/processes/test_process_groups.py`;
+`test_the_groups_of_300_processes_that_went_back_can_all_be_found` in `tests/system/processes/test_process_groups.py`.

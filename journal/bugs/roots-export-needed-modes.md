@@ -12,4 +12,4 @@ had been "changed or replaced meanwhile". Before the fix of s20 it copied them.
 
 **Cost.** None.
 
-**Test.** The last of `tests/system/test_transfer.py`.
+**Test.** The last of `tests/system/copying/test_import_and_export.py`.

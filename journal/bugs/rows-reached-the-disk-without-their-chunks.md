@@ -16,4 +16,4 @@ the same race between RocksDB's two looks.
 
 **Cost.** Writes wait for some microseconds when a sweep begins to reclaim.
 
-**Test.** The first two tests of `test_store_copies.py`.
+**Test.** The first two tests of `test_database_copies.py`.

@@ -17,4 +17,4 @@ It would cost a process for each program, and a keeper that outlived the last re
 
 **Cost.** Writing in place to a program that the job has just run can wait a round trip. Linkers and `install` remove their output first, and do not.
 
-**Test.** `tests/system/test_running_programs.py`, whose last test is an expected failure.
+**Test.** `tests/system/jobs/test_running_programs.py`, whose last test is an expected failure.

@@ -22,6 +22,6 @@ guess would put an ordinary `>>` over a colleague's bytes, so we do not.
 overwrite what a colleague has added since the file was opened or locked, as when two run `echo >file` at once. Writing into a colleague's hole takes two more round
 trips. An unseen `RWF_APPEND` that meets a hole is put there, and not at the end. An unseen `RWF_NOAPPEND` still appends, since it cannot be told from a write at a stale end. With servers before version 8 the bug remains.
 
-**Test.** `test_an_append_by_pwritev2_overwrites_no_colleagues_append` in `tests/system/test_mount_saving.py`. Also
-`test_pwritev2_can_set_o_append_aside`. For unseen callers, the first four tests of `tests/system/test_mount_unseen_callers.py`. Two are expected
+**Test.** `test_an_append_by_pwritev2_overwrites_no_colleagues_append` in `tests/system/mount/test_mount_saving.py`. Also
+`test_pwritev2_can_set_o_append_aside`. For unseen callers, the first four tests of `tests/system/mount/test_mount_unseen_callers.py`. Two are expected
 failures: that the second append lands, as the original test asked, and `RWF_NOAPPEND`.

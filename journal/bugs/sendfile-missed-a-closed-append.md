@@ -14,4 +14,4 @@ file is open for writing. We first did so at every open of a new version, which 
 
 **Cost.** A thread and a look-up, without the servers, in each such open.
 
-**Test.** `test_a_copy_by_the_kernel_has_all_that_was_closed_before_the_open` in `tests/system/test_mount_reading.py`.
+**Test.** `test_a_copy_by_the_kernel_has_all_that_was_closed_before_the_open` in `tests/system/mount/test_mount_reading.py`.

@@ -14,4 +14,4 @@ change, and change the code under a running program, which is worse than what cl
 
 **Cost.** None.
 
-**Test.** `test_a_reader_that_stays_open_and_only_uses_sendfile_sees_a_colleagues_change` in `tests/system/test_mount_reading.py`, an expected failure.
+**Test.** `test_a_reader_that_stays_open_and_only_uses_sendfile_sees_a_colleagues_change` in `tests/system/mount/test_mount_reading.py`, an expected failure.

@@ -11,4 +11,4 @@ Found by: the review that listed the bugs
 
 **Cost.** None.
 
-**Test.** `test_the_ports_that_the_guide_lists_are_enough` in `tests/system/test_operating.py`.
+**Test.** `test_the_ports_that_the_guide_lists_are_enough` in `tests/system/operating/test_procedures_of_the_guide.py`.

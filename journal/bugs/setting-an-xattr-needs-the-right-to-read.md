@@ -12,4 +12,4 @@ are as they were, and so are the store and the log.
 
 **Cost.** A new form of the data of `set_xattrs`. It is never a valid list, so an older server refuses it, and the caller then gets `EACCES` as before.
 
-**Test.** `test_whoever_may_write_a_file_and_not_read_it_may_add_an_attribute` in `tests/system/test_xattrs.py`, and the test after it.
+**Test.** `test_whoever_may_write_a_file_and_not_read_it_may_add_an_attribute` in `tests/system/files/test_xattrs.py`, and the test after it.

@@ -13,4 +13,4 @@ them for an interrupted run's.
 
 **Cost.** None.
 
-**Test.** `test_setup_keeps_a_key_whose_settings_have_another_name` in `tests/system/test_clients_paths.py`.
+**Test.** `test_setup_keeps_a_key_whose_settings_have_another_name` in `tests/system/operating/test_clients_paths.py`.

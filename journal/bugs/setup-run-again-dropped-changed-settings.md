@@ -14,4 +14,4 @@ are still not copied.
 
 **Cost.** None.
 
-**Test.** `test_setup_does_not_succeed_without_the_settings_that_it_was_given` in `tests/system/test_clients_paths.py`.
+**Test.** `test_setup_does_not_succeed_without_the_settings_that_it_was_given` in `tests/system/operating/test_clients_paths.py`.

@@ -13,4 +13,4 @@ process held the region. If the answer changed in between, the page was closed w
 
 **Cost.** None.
 
-**Test.** `test_shared_memory_stays_usable_when_its_last_other_holder_ends` in `tests/system/test_found_under_chaos.py`.
+**Test.** `test_shared_memory_stays_usable_when_its_last_other_holder_ends` in `tests/system/jobs/test_regressions_from_chaos_runs.py`.

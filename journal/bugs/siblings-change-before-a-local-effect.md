@@ -14,4 +14,4 @@ that effect, whoever makes it. Other changes wait for nothing.
 
 **Cost.** A guess that follows a held effect on local disk now takes the job's lock.
 
-**Test.** `test_a_change_is_not_seen_before_a_local_effect_that_it_must_follow` in `tests/system/test_outsiders_order.py`.
+**Test.** `test_a_change_is_not_seen_before_a_local_effect_that_it_must_follow` in `tests/system/local_disk/test_outsiders_order.py`.

@@ -14,4 +14,4 @@ It now starts `sleep` by its full path, and asserts the same.
 
 **Cost.** A new name in a shell's working folder waits for the local effects and the output that came before that shell's last search of the `PATH`.
 
-**Test.** The last case of `test_a_change_is_not_seen_before_a_local_effect_that_it_must_follow` in `tests/system/test_outsiders_order.py`.
+**Test.** The last case of `test_a_change_is_not_seen_before_a_local_effect_that_it_must_follow` in `tests/system/local_disk/test_outsiders_order.py`.

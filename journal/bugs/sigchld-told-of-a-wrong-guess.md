@@ -15,4 +15,4 @@ process's guesses if it has any children.
 
 **Cost.** A round trip for a process with children that changes whether it ignores them.
 
-**Test.** `test_a_childs_end_under_a_wrong_guess_leaves_no_trace_in_its_parent` in `tests/system/test_process_deaths.py`.
+**Test.** `test_a_childs_end_under_a_wrong_guess_leaves_no_trace_in_its_parent` in `tests/system/processes/test_process_deaths.py`.

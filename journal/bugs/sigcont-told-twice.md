@@ -12,4 +12,4 @@ twice. If it had waited for the stop, `WNOHANG` could find nothing just after `k
 
 **Cost.** None.
 
-**Test.** `test_a_parent_hears_once_that_a_child_has_been_continued` in `tests/system/test_disturbed_calls.py`.
+**Test.** `test_a_parent_hears_once_that_a_child_has_been_continued` in `tests/system/processes/test_disturbed_calls.py`.

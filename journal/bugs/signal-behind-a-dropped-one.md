@@ -14,4 +14,4 @@ ends. A new thread no longer inherits such memories from one that a fork has lef
 
 **Cost.** None.
 
-**Test.** `test_a_signal_behind_a_dropped_sigchld_interrupts_the_call` in `tests/system/test_disturbed_calls.py`.
+**Test.** `test_a_signal_behind_a_dropped_sigchld_interrupts_the_call` in `tests/system/processes/test_disturbed_calls.py`.

@@ -14,4 +14,4 @@ unless Linux would have restarted it.
 
 **Cost.** None.
 
-**Test.** `test_a_signal_interrupts_a_read_whose_socket_is_just_turning_real` in `tests/system/test_interrupted_calls.py`.
+**Test.** `test_a_signal_interrupts_a_read_whose_socket_is_just_turning_real` in `tests/system/processes/test_interrupted_calls.py`.

@@ -20,4 +20,4 @@ then can still lose one ([chan6](deviations-that-had-no-test.md)).
 **Cost.** Two kilobytes of the job's memory for each process.
 
 **Test.** `test_threads_that_go_back_again_and_again_get_each_signal_once` and the three after it, in
-`tests/system/test_outsiders_signals.py`.
+`tests/system/processes/test_outsiders_signals.py`.

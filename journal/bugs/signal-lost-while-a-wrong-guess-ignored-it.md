@@ -18,11 +18,11 @@ terminal's stops as they start, so a wait for those would cost a round trip in n
 real-time signals alone (bchan5), and took it back: a tester's program that set an alarm, and ignored it in its next call, died of it during the wait (dlast1).
 
 We then tried catching those too, with no wait, and took that back as well (vjob1). An ignored interval timer kept starting a `recv` with `SO_RCVTIMEO` over, so that it
-never timed out. Three queued real-time signals became one at `execve`, and ignoring one no longer emptied another thread's queue. `tests/system/test_ignored_signals.py` has those cases.
+never timed out. Three queued real-time signals became one at `execve`, and ignoring one no longer emptied another thread's queue. `tests/system/processes/test_ignored_signals.py` has those cases.
 
 **Cost.** A round trip for `nohup` and its like, if there are open guesses. Meanwhile `/proc` shows the signal as caught.
 
 **Test.** `test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it` and the next three, in
-`tests/system/test_outsiders_signals.py`.
+`tests/system/processes/test_outsiders_signals.py`.
 
 **Since.** signals7 is [fixed](../what-a-new-process-lacks.md).

@@ -14,4 +14,4 @@ any `epoll` set. Holding a signal wakes the threads that poll.
 **Cost.** While such a signal is held and unread, an edge-triggered `epoll` reports it at each call.
 
 **Test.** The four `signalfd` cases of `test_a_program_can_use_the_last_two_signals_in_every_way` in
-`tests/system/test_outsiders_signals.py`.
+`tests/system/processes/test_outsiders_signals.py`.

@@ -13,4 +13,4 @@ cannot be caught, `SIGKILL` and a fault whose signal is blocked, is k1.
 
 **Cost.** About fifty more system calls when a program starts its second thread.
 
-**Test.** `test_a_program_with_threads_that_dies_of_a_signal_does_not_end_the_job` in `tests/system/test_process_deaths.py`.
+**Test.** `test_a_program_with_threads_that_dies_of_a_signal_does_not_end_the_job` in `tests/system/processes/test_process_deaths.py`.

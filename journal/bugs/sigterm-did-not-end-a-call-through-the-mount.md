@@ -17,4 +17,4 @@ handler was cut short after 8 s of an outage although it used nothing of the sha
 
 **Cost.** None.
 
-**Test.** `test_one_sigterm_ends_a_job_that_is_cut_off_in_a_call_through_the_mount` and the two after it, in `tests/system/test_interrupts.py`.
+**Test.** `test_one_sigterm_ends_a_job_that_is_cut_off_in_a_call_through_the_mount` and the two after it, in `tests/system/terminals/test_interrupts.py`.

@@ -14,4 +14,4 @@ that has a session is left to the kernel.
 
 **Cost.** Such a resize waits for the guesses before it.
 
-**Test.** `test_with_no_fault_these_act_as_on_local_disk` in `tests/system/test_kernel_state.py`.
+**Test.** `test_with_no_fault_these_act_as_on_local_disk` in `tests/system/rollback/test_kernel_state.py`.

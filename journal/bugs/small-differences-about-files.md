@@ -16,4 +16,4 @@ would cost each a round trip. For the times that was tried: the test then passes
 
 **Cost.** A round trip for each `statfs` of the share, and each such `fstatfs`.
 
-**Test.** The last seven in `tests/system/test_rare_file_calls.py`, and the last but one in `tests/system/test_bind_mounts.py`.
+**Test.** The last seven in `tests/system/files/test_rare_file_calls.py`, and the last but one in `tests/system/files/test_bind_mounts.py`.

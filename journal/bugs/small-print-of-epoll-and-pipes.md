@@ -14,4 +14,4 @@ got what they lacked.
 
 **Cost.** None.
 
-**Test.** `test_rare_requests_get_the_kernels_answers` in `tests/system/test_channel_answers.py`.
+**Test.** `test_rare_requests_get_the_kernels_answers` in `tests/system/channels/test_channel_answers.py`.

@@ -19,6 +19,6 @@ any other. The kernel supplies the rest of a `statx`. Other volumes are asked. E
 waits a round trip every 5 s.
 
 **Test.** `test_a_job_that_watches_its_own_folder_hears_what_linux_would_tell` and the two after it in
-`tests/system/test_outsiders_view.py`, and `test_a_descriptor_tells_the_size_of_its_own_volume` in
-`tests/system/test_quotas.py`.
-For local7, `test_an_open_that_waits_does_not_make_a_name_that_has_been_promised_meanwhile` in `tests/system/test_local_files.py`.
+`tests/system/local_disk/test_outsiders_view.py`, and `test_a_descriptor_tells_the_size_of_its_own_volume` in
+`tests/system/volumes/test_quotas.py`.
+For local7, `test_an_open_that_waits_does_not_make_a_name_that_has_been_promised_meanwhile` in `tests/system/local_disk/test_local_files.py`.

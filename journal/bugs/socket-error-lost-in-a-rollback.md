@@ -12,4 +12,4 @@ open guesses.
 
 **Cost.** A round trip if the process has open guesses at that call.
 
-**Test.** `test_what_a_call_takes_from_the_kernel_is_not_lost_in_a_rollback` in `tests/system/test_kernel_state.py`.
+**Test.** `test_what_a_call_takes_from_the_kernel_is_not_lost_in_a_rollback` in `tests/system/rollback/test_kernel_state.py`.

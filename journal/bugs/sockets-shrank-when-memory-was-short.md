@@ -12,4 +12,4 @@ hung.
 
 **Cost.** A round trip for each such socket.
 
-**Test.** `test_a_socket_still_takes_a_write_when_others_hold_much_that_is_unread` in `tests/system/test_job_limits.py`.
+**Test.** `test_a_socket_still_takes_a_write_when_others_hold_much_that_is_unread` in `tests/system/jobs/test_job_limits.py`.

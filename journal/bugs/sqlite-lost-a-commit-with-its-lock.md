@@ -18,4 +18,4 @@ SQLite has since been [kept from waiting with a lock](waiters-for-a-database-fai
 
 **Cost.** Another program that waits so gets an I/O error, and a job ends with a message.
 
-**Test.** `test_a_commit_of_sqlite_in_wal_mode_outlasts_the_loss_of_its_lock` in `tests/system/test_mount_saving.py`.
+**Test.** `test_a_commit_of_sqlite_in_wal_mode_outlasts_the_loss_of_its_lock` in `tests/system/mount/test_mount_saving.py`.

@@ -14,4 +14,4 @@ of a call forgets all such versions.
 
 **Cost.** One more guess for each open file that is read after a lock elsewhere in the job.
 
-**Test.** `test_an_open_file_*_is_read_afresh_*` in `tests/system/test_file_details.py`.
+**Test.** `test_an_open_file_*_is_read_afresh_*` in `tests/system/files/test_file_details.py`.

@@ -12,4 +12,4 @@ returned only when the first had stopped. The [fix for k10](local-times-moved-tw
 
 **Cost.** None.
 
-**Test.** `test_a_stat_returns_while_a_sibling_keeps_replacing_the_local_file` in `tests/system/test_file_details.py`.
+**Test.** `test_a_stat_returns_while_a_sibling_keeps_replacing_the_local_file` in `tests/system/files/test_file_details.py`.

@@ -13,4 +13,4 @@ shares it.
 
 **Cost.** None.
 
-**Test.** `test_status_finds_the_mount_in_a_home_that_is_a_symlink` in `tests/system/test_clients_paths.py`.
+**Test.** `test_status_finds_the_mount_in_a_home_that_is_a_symlink` in `tests/system/operating/test_clients_paths.py`.

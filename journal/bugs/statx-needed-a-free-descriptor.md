@@ -11,4 +11,4 @@ Found by: a tester of the fix for local5
 
 **Cost.** None.
 
-**Test.** `test_a_process_at_its_hard_limit_on_open_files_gets_only_the_kernels_errors` in `tests/system/test_job_limits.py`.
+**Test.** `test_a_process_at_its_hard_limit_on_open_files_gets_only_the_kernels_errors` in `tests/system/jobs/test_job_limits.py`.

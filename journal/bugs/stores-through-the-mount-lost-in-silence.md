@@ -18,4 +18,4 @@ a signal kills cannot ask, but its status is not 0 either.
 **Cost.** Closing a writable descriptor of a file that is still mapped through the mount takes a round trip if there are
 unsaved stores. The kernel waited for them at the other calls already.
 
-**Test.** `test_stores_to_a_file_that_is_mapped_through_the_mount_are_saved_or_fail` in `tests/system/test_lost_writes.py`.
+**Test.** `test_stores_to_a_file_that_is_mapped_through_the_mount_are_saved_or_fail` in `tests/system/files/test_lost_writes.py`.

@@ -13,4 +13,4 @@ Found by: a tester of the mount
 
 **What remains.** For a daemon that is not root's, the kernel lowers the number to `max_user_bgreq`, which depends on the machine's memory.
 
-**Test.** `test_stores_to_a_group_that_is_down_stop_no_other_volume` in `tests/system/test_work_beside_a_group_down.py`.
+**Test.** `test_stores_to_a_group_that_is_down_stop_no_other_volume` in `tests/system/volumes/test_work_beside_a_group_down.py`.

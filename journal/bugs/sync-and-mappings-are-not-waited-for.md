@@ -24,4 +24,4 @@ flag in its answer to INIT, and `syncfs` returned 0 without a request. Once a ke
 
 **Cost.** None.
 
-**Test.** `test_syncfs_waits_for_the_stores_to_a_mapping` in `tests/system/test_mount_syncfs.py`, an expected failure.
+**Test.** `test_syncfs_waits_for_the_stores_to_a_mapping` in `tests/system/mount/test_mount_syncfs.py`, an expected failure.

@@ -24,4 +24,4 @@ Otherwise, one more process for each mount. The first write to an idle mount, an
 millisecond on an idle machine, and about 5 ms on one with three times as many busy threads as cores. No round trip is added. While a barrier stands, the
 kernel's background writing of mapped pages can be held up too.
 
-**Test.** `test_syncfs_does_not_succeed_before_the_writes_are_saved` in `tests/system/test_mount_saving.py`, and `tests/system/test_mount_syncfs.py`.
+**Test.** `test_syncfs_does_not_succeed_before_the_writes_are_saved` in `tests/system/mount/test_mount_saving.py`, and `tests/system/mount/test_mount_syncfs.py`.

@@ -16,4 +16,4 @@ meets that member of the group every time. On three or four crowded cores, 12 of
 
 **Cost.** None.
 
-**Test.** That one, in `tests/system/test_signals.py`, with `comes_from_timeout` in `tests/system/programs/own_signals.py`.
+**Test.** That one, in `tests/system/processes/test_signals.py`, with `comes_from_timeout` in `tests/system/programs/own_signals.py`.

@@ -14,5 +14,5 @@ and so have its checkpoints. It is now treated like one with a socket: what foll
 **Cost.** Two more calls for each new local file, and a few milliseconds at a job's end. A process that has a local file
 open for writing shares no checkpoint with others.
 
-**Test.** The two `test_a_local_program_can_be_run_once_...` in `tests/system/test_file_details.py`. The test between
+**Test.** The two `test_a_local_program_can_be_run_once_...` in `tests/system/files/test_file_details.py`. The test between
 them has a process that waited.

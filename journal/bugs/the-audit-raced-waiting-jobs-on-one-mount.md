@@ -14,4 +14,4 @@ search cannot judge it, so the plans kept plain jobs apart. They forgot that a j
 **Cost.** A few of the jobs that would have been on the mount run ahead instead. Those under `--wait` that have several workers write in
 place only under a lock.
 
-**Test.** `test_no_worker_writes_in_place_on_a_mount_that_another_uses` in `tests/system/test_audit.py`.
+**Test.** `test_no_worker_writes_in_place_on_a_mount_that_another_uses` in `tests/system/checkers/test_audit.py`.

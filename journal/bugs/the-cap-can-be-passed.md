@@ -14,5 +14,5 @@ or counted in full, which is what kept it from running ahead. Batches would have
 
 **Cost.** None.
 
-**Test.** `test_no_write_passes_the_cap` and `test_the_cap_counts_batches_that_are_on_their_way` in `tests/system/test_bounds.py`, and `test_it_copies_no_more_than_the_cap` in
-`tests/system/test_large_processes.py`, all expected to fail.
+**Test.** `test_no_write_passes_the_cap` and `test_the_cap_counts_batches_that_are_on_their_way` in `tests/system/jobs/test_cap_on_unconfirmed_work.py`, and `test_it_copies_no_more_than_the_cap` in
+`tests/system/jobs/test_large_processes.py`, all expected to fail.

@@ -14,4 +14,4 @@ helpers that there are.
 
 **Cost.** One idle thread for each user.
 
-**Test.** `test_the_daemon_does_not_abort_when_it_cannot_start_a_thread` in `tests/system/test_job_limits.py`.
+**Test.** `test_the_daemon_does_not_abort_when_it_cannot_start_a_thread` in `tests/system/jobs/test_job_limits.py`.

@@ -18,4 +18,4 @@ A lock dropped the pages after any write, the holder's own too. It now spares th
 **Cost.** A lock that follows one's own write reads two more files of `/proc`. The holder of a write lease is shown no holes, and a time that it sets after a store can be overtaken by that store. Those calls read `fdinfo` if the file is open for reading and writing,
 which takes about 20 ms if the caller has 1,000 descriptors (dlast3).
 
-**Test.** `test_the_holder_of_a_kernel_lease_does_not_break_it_itself` in `tests/system/test_mount_reading.py`, whose case *time is kept* is an expected failure, and the test after it.
+**Test.** `test_the_holder_of_a_kernel_lease_does_not_break_it_itself` in `tests/system/mount/test_mount_reading.py`, whose case *time is kept* is an expected failure, and the test after it.

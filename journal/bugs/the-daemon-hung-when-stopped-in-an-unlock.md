@@ -12,4 +12,4 @@ written them had been ended.
 
 **Cost.** A thread and an `open` for each such unlock.
 
-**Test.** `test_a_daemon_stops_while_a_mapped_file_is_being_unlocked` in `tests/system/test_mount_saving.py`.
+**Test.** `test_a_daemon_stops_while_a_mapped_file_is_being_unlocked` in `tests/system/mount/test_mount_saving.py`.

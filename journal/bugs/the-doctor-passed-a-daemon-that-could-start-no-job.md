@@ -11,4 +11,4 @@ Found by: a tester of upgrades
 
 **Cost.** None.
 
-**Test.** `test_the_doctor_finds_a_daemon_that_has_not_been_restarted` in `tests/system/test_mixed_releases.py`, which needs `AHEAD_EARLIER_BIN`.
+**Test.** `test_the_doctor_finds_a_daemon_that_has_not_been_restarted` in `tests/system/upgrades/test_mixed_releases.py`, which needs `AHEAD_EARLIER_BIN`.

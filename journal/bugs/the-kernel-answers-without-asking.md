@@ -23,4 +23,4 @@ The list of promises also said that `splice` and `sendfile` could split an appen
 
 **Cost.** One more round trip to truncate a file that has an `x` in its mode.
 
-**Test.** `tests/system/test_mount_stale_answers.py`. Its first three are expected to fail.
+**Test.** `tests/system/mount/test_mount_stale_answers.py`. Its first three are expected to fail.

@@ -14,5 +14,5 @@ waited.
 
 **Cost.** None.
 
-**Test.** `test_a_timeout_ends_while_another_thread_takes_checkpoints` in `tests/system/test_interrupted_calls.py`;
-`test_an_alarm_is_not_put_off_by_a_rollback` in `tests/system/test_interrupted_calls.py`.
+**Test.** `test_a_timeout_ends_while_another_thread_takes_checkpoints` in `tests/system/processes/test_interrupted_calls.py`;
+`test_an_alarm_is_not_put_off_by_a_rollback` in `tests/system/processes/test_interrupted_calls.py`.

@@ -15,4 +15,4 @@ itself.
 **Cost.** A process that sends itself `SIGCHLD` first waits for its guesses.
 
 **Test.** `test_a_readable_signalfd_has_a_record_when_children_end_together` and
-`test_a_sigchld_that_a_program_sends_is_not_dropped` in `tests/system/test_disturbed_calls.py`.
+`test_a_sigchld_that_a_program_sends_is_not_dropped` in `tests/system/processes/test_disturbed_calls.py`.

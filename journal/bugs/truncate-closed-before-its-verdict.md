@@ -14,4 +14,4 @@ before it changes its descriptors.
 **Cost.** None.
 
 **Test.** `test_a_process_that_cannot_be_checkpointed_truncates_a_local_file_that_has_held_writes` in
-`tests/system/test_found_under_chaos.py`.
+`tests/system/jobs/test_regressions_from_chaos_runs.py`.

@@ -19,4 +19,4 @@ add rows of history, one for each file, and are not refused.
 **Cost.** None.
 
 **Test.** `test_shortening_files_does_not_end_a_nearly_full_server`, in
-`tests/system/test_disk_reserve.py`.
+`tests/system/server_disks/test_disk_reserve.py`.

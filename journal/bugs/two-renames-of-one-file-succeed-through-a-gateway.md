@@ -13,4 +13,4 @@ local call. The kernel repeats a failed look-up of a cached name at once, so the
 
 **Cost.** A round trip when a thread looks up two names of one file in a row.
 
-**Test.** `test_of_two_renames_of_one_file_only_one_succeeds` in `tests/system/test_gateway_rivals.py`.
+**Test.** `test_of_two_renames_of_one_file_only_one_succeeds` in `tests/system/mount/test_gateway_rivals.py`.

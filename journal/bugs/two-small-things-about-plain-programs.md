@@ -16,4 +16,4 @@ share, so `sudo rm` would remove the wrong thing. A removed folder of local disk
 
 **Cost.** None.
 
-**Test.** The last four in `tests/system/test_files_of_plain_programs.py`. What is open is expected to fail.
+**Test.** The last four in `tests/system/jobs/test_files_of_plain_programs.py`. What is open is expected to fail.

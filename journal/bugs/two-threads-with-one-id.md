@@ -12,4 +12,4 @@ process does, before it runs.
 
 **Cost.** One more futex call for each new thread, in a job that has had a rollback.
 
-**Test.** `test_no_two_threads_have_one_id_after_pids_wrap` in `tests/system/test_process_groups.py`.
+**Test.** `test_no_two_threads_have_one_id_after_pids_wrap` in `tests/system/processes/test_process_groups.py`.

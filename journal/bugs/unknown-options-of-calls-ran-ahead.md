@@ -16,4 +16,4 @@ they were given the placeholder of a file of the share. `mseal` and the new fute
 
 **Cost.** A round trip for such an option, `TCP_INFO` among them, if a guess is open.
 
-**Test.** `tests/system/test_unlisted_calls.py`.
+**Test.** `tests/system/jobs/test_unlisted_calls.py`.

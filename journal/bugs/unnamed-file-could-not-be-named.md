@@ -14,5 +14,5 @@ a local file by name cannot link it once it has none.
 
 **Cost.** A round trip for naming an inherited file.
 
-**Test.** `test_a_file_that_awaits_its_name_gets_one_through_any_descriptor` in `tests/system/test_file_details.py`, and
+**Test.** `test_a_file_that_awaits_its_name_gets_one_through_any_descriptor` in `tests/system/files/test_file_details.py`, and
 `test_a_removed_scratch_file_cannot_be_linked_back` in `tests/system/test_fleeting_files.py`.

@@ -15,4 +15,4 @@ goes.
 **Cost.** A descriptor and an inotify watch for each such terminal, without which it is hung up as before. The first hang-up
 comes a moment late.
 
-**Test.** `test_a_terminal_that_nobody_has_opened_is_not_hung_up_as_it_turns_real` in `tests/system/test_channel_answers.py`.
+**Test.** `test_a_terminal_that_nobody_has_opened_is_not_hung_up_as_it_turns_real` in `tests/system/channels/test_channel_answers.py`.

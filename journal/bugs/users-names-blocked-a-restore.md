@@ -13,5 +13,5 @@ owner, mode and records, so that nobody can stop backups by renaming a folder of
 
 **Cost.** One more commit for each volume.
 
-**Test.** `test_no_names_of_a_users_keep_a_backup_from_being_restored` in `tests/system/test_hostile_names.py`, and
-`tests/system/test_restores.py`.
+**Test.** `test_no_names_of_a_users_keep_a_backup_from_being_restored` in `tests/system/security/test_hostile_names.py`, and
+`tests/system/backup/test_restores.py`.

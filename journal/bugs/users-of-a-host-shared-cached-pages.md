@@ -19,4 +19,4 @@ cleaner, but needs a mount namespace for each login, or another path for each us
 it open, and looks the name up twice. `/proc/PID/fd` shows "(deleted)" for an open file that another user has since looked
 up. Two users' shared mappings of one file are no longer the same memory.
 
-**Test.** The three tests of a user who is shut out and has a mapping, and `tests/system/test_shared_host_kernel.py`.
+**Test.** The three tests of a user who is shut out and has a mapping, and `tests/system/shared_host/test_shared_host_kernel.py`.

@@ -12,4 +12,4 @@ own, since an orphan may be adopted meanwhile.
 
 **Cost.** None.
 
-**Test.** `test_a_vfork_child_outlives_its_parent` in `tests/system/test_process_deaths.py`.
+**Test.** `test_a_vfork_child_outlives_its_parent` in `tests/system/processes/test_process_deaths.py`.

@@ -14,4 +14,4 @@ warning.
 
 **Cost.** An added field in the backup, which older releases ignore.
 
-**Test.** `tests/system/test_backup_chains.py`.
+**Test.** `tests/system/backup/test_backup_chains.py`.

@@ -18,4 +18,4 @@ to 0.1 s after a client may have seen it.
 **Cost.** Ten pings a second from each such server. After a start, its sequencers wait for the first answer, for at most
 2 s.
 
-**Test.** The three tests about a sequencer's clock in `tests/system/test_leases_and_order.py`.
+**Test.** The three tests about a sequencer's clock in `tests/system/cache/test_leases_and_order.py`.

@@ -21,4 +21,4 @@ Refusing the shared lock instead would have been wrong: SQLite would ask twice i
 **Cost.** On another machine, `F_GETLK` calls a shared lock exclusive if it is on part of a mapped file, or on byte 128 alone. The index is rebuilt each
 time that a database passes to another machine. SQLite itself waits for about ten seconds, as before, which is less than the default `lock_lease`.
 
-**Test.** `tests/system/test_mapped_databases.py`.
+**Test.** `tests/system/mmap/test_mapped_databases.py`.

@@ -11,4 +11,4 @@ Found by: a tester of the fixes to a job's ordering and local files
 
 **Cost.** None.
 
-**Test.** `test_a_watcher_hears_nothing_of_the_room_that_is_reserved_for_a_temporary_file` in `tests/system/test_outsiders_view.py`.
+**Test.** `test_a_watcher_hears_nothing_of_the_room_that_is_reserved_for_a_temporary_file` in `tests/system/local_disk/test_outsiders_view.py`.

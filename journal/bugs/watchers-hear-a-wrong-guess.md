@@ -18,4 +18,4 @@ it in the staging folder would only move the event next door, and lose the file'
 **Cost.** A process that maps such a file for writing, or hands it to the kernel, first waits for the open.
 
 **Test.** `test_a_watcher_hears_of_no_writer_that_came_of_a_wrong_guess` and the one before it, in
-`tests/system/test_outsiders_view.py`. What is left is expected to fail.
+`tests/system/local_disk/test_outsiders_view.py`. What is left is expected to fail.

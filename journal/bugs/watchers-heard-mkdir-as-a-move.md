@@ -12,4 +12,4 @@ Found by: the review that listed the bugs
 **Cost.** A round trip for such a call after a guess. `test_folders_links_and_modes_do_not_wait` had asserted that there was none, and now
 has its outside folders made before the link is cut.
 
-**Test.** `test_a_watcher_hears_that_a_folder_was_created` in `tests/system/test_outsiders_view.py`.
+**Test.** `test_a_watcher_hears_that_a_folder_was_created` in `tests/system/local_disk/test_outsiders_view.py`.

@@ -16,7 +16,7 @@ bind mounts at paths of any length, and one more is an error.
 **Cost.** One `epoll_wait` that does not block, for each path and each change. Its descriptor takes the place of one of the
 four that kept the cache's segments open.
 
-**Test.** `test_a_job_cannot_write_through_a_mount_that_has_been_made_read_only` in `tests/system/test_outsiders_view.py`,
+**Test.** `test_a_job_cannot_write_through_a_mount_that_has_been_made_read_only` in `tests/system/local_disk/test_outsiders_view.py`,
 and the tests of remounts in `test_bind_mounts.py`.
 
 **What remains (files3).** Linux refuses the remount while a file is open for writing through that mount, but it knows nothing of a job's. This could be cured, and has not been. The job would hold one real file open for writing

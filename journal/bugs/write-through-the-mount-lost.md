@@ -14,4 +14,4 @@ result a destructor dropped.
 **Cost.** None: the `close` waited already.
 
 **Test.** `test_a_write_that_a_job_makes_through_the_mount_is_saved_or_fails` and the next, in
-`tests/system/test_lost_writes.py`.
+`tests/system/files/test_lost_writes.py`.

@@ -3,7 +3,7 @@
 **What happens.** A client reads its cache without asking until its read lease ends, by its own clock. If that clock stands still, or loses over a tenth,
 while the client is cut off, the servers take the lease for over and save a colleague's write. The client then reads the old bytes, until its clock has run the term out.
 
-**Expected failure.** `test_one_that_trusts_its_clock_reads_nothing_stale_either` in `tests/system/test_paused_machines.py`.
+**Expected failure.** `test_one_that_trusts_its_clock_reads_nothing_stale_either` in `tests/system/cache/test_paused_machines.py`.
 
 **The way round.** `clock_keeps_running = false` in `client.toml`. The client then takes no leases, and each look costs a round trip.
 That is the default in a virtual machine, which is where clocks do stand still.

@@ -19,4 +19,4 @@ To hold the end from each open until its close would make the same closed laptop
 
 A client that waited for the servers in every request would give the same two answers.
 
-**Test.** `test_getcwd_shows_a_colleagues_move_at_once` and `test_an_append_goes_by_the_true_end` in `tests/system/test_mount_stale_answers.py`.
+**Test.** `test_getcwd_shows_a_colleagues_move_at_once` and `test_an_append_goes_by_the_true_end` in `tests/system/mount/test_mount_stale_answers.py`.

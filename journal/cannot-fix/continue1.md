@@ -17,4 +17,4 @@ A tracer does not hear of a signal that has merged, and counting signals as they
 **The other way to lose it.** To stop, `ahead run` must send itself a stop signal, and that discards a pending `SIGCONT`. It looks for one first, which leaves a few microseconds. Signals in bursts, under 0.5 ms apart, met that in 15 of 9,110 rounds.
 A second thread could keep a stop signal pending, whose disappearance would betray the `SIGCONT`. That would narrow this case to the one above, since renewing that signal discards a `SIGCONT` too. It was not built.
 
-**Test.** `test_a_sigcont_for_ahead_run_alone_continues_a_command_that_it_has_not_yet_followed` in `tests/system/test_stops_of_the_command.py`.
+**Test.** `test_a_sigcont_for_ahead_run_alone_continues_a_command_that_it_has_not_yet_followed` in `tests/system/terminals/test_stops_of_the_command.py`.

@@ -26,4 +26,4 @@ So the second group must not come into being unwatched. Each way to that has a p
 
 None was built. Before Linux 5.17, the command's parent could learn the signal of an ordinary program by tracing it, which was not built either.
 
-**Test.** `test_a_worker_that_is_stopped_in_the_background_stays_so_at_fg` in `tests/system/test_stops_of_a_jobs_groups.py`.
+**Test.** `test_a_worker_that_is_stopped_in_the_background_stays_so_at_fg` in `tests/system/terminals/test_stops_of_a_jobs_groups.py`.

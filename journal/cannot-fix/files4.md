@@ -13,4 +13,4 @@ Times of modification stay as they were shown.
 whether its caller wants the time. stdio calls it for every file that it opens, so every compiler would wait. [That was tried](../guarded-tmpdir.md#two-later-tries-neither-kept): the test passed, and a build took 4.7 and 5.9 s for 2.0 and 2.2.
 So this can be fixed only by giving up running ahead in an ordinary build.
 
-**Test.** `test_an_outsider_finds_the_change_time_that_the_job_was_shown_in_its_temporary_folder` in `tests/system/test_rare_file_calls.py`.
+**Test.** `test_an_outsider_finds_the_change_time_that_the_job_was_shown_in_its_temporary_folder` in `tests/system/files/test_rare_file_calls.py`.

@@ -12,4 +12,4 @@ a file on a local disk: it can bind the disk elsewhere, or go by `/proc/PID/cwd`
 and such files would be lost with their holder, though changes to the share that follow from them are saved. So either root can look unannounced, or no change to the share may overtake one to `$TMPDIR`.
 The second is an open folder, where each compiler's temporary file costs a round trip: [120 small compilations took 4.0 s for 1.4](../tmpdir-after-sudo.md).
 
-**Test.** `test_root_finds_no_flag_before_its_file_by_the_hidden_path` in `tests/system/test_guarded_tmpdir.py`.
+**Test.** `test_root_finds_no_flag_before_its_file_by_the_hidden_path` in `tests/system/local_disk/test_guarded_tmpdir.py`.

@@ -19,4 +19,4 @@ The one answer left is to refuse writable shared mappings, which SQLite's WAL mo
 
 A kernel that passes `syncfs` on to an ordinary FUSE daemon would end this.
 
-**Test.** `test_syncfs_waits_for_the_stores_to_a_mapping` in `tests/system/test_mount_syncfs.py`.
+**Test.** `test_syncfs_waits_for_the_stores_to_a_mapping` in `tests/system/mount/test_mount_syncfs.py`.

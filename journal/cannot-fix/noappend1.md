@@ -5,7 +5,7 @@ Bug: noappend1
 **What is wrong.** A program that the daemon may not inspect calls `pwritev2` with `RWF_NOAPPEND`, on a descriptor with `O_APPEND`. If the offset lies among the sizes that the file has had while it was open on this mount,
 the bytes go to the end of the file, which may be further on by then. Below those sizes the call gives `EOPNOTSUPP`, and beyond them it works.
 
-**Expected failure.** `test_an_unseen_pwritev2_that_sets_o_append_aside_at_the_old_end_is_not_appended` in `tests/system/test_mount_unseen_callers.py`.
+**Expected failure.** `test_an_unseen_pwritev2_that_sets_o_append_aside_at_the_old_end_is_not_appended` in `tests/system/mount/test_mount_unseen_callers.py`.
 
 **The way round.** Use a descriptor without `O_APPEND`, or let the daemon inspect the program.
 

@@ -19,4 +19,4 @@ Steps 2 and 4 contradict each other. Waiting for the survivor would break P13, a
 **The price.** Every process could have a small parent of its own, which ends with it and so passes its usage up, while a survivor's stays. That doubles a job's processes and forks, and each stop and end
 would reach the supervisor at second hand. It was not built or measured.
 
-**Test.** `test_it_does_so_if_a_process_outlives_the_command` in `tests/system/test_timing_a_job.py`.
+**Test.** `test_it_does_so_if_a_process_outlives_the_command` in `tests/system/jobs/test_timing_a_job.py`.

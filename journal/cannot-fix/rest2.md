@@ -20,4 +20,4 @@ That leaves three choices, and each breaks a promise of [the mount's](../../docs
 
 Reserving room for each client beforehand, with `fallocate` on every server, makes the case rarer, as the common reserve does now. It does not end it: a file system that copies on write, or a thin volume, may refuse a write to room that it has promised.
 
-**Test.** `test_a_write_that_has_returned_is_saved_though_the_servers_disk_has_filled` in `tests/system/test_writes_to_a_full_share.py`.
+**Test.** `test_a_write_that_has_returned_is_saved_though_the_servers_disk_has_filled` in `tests/system/mount/test_writes_to_a_full_share.py`.

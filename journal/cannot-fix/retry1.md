@@ -19,4 +19,4 @@ descriptor looks just as it did before. So wherever a close can matter, it must 
 
 The last two break the promises of locks and of `close`, which ordinary tools rely on, for a call that promises nothing.
 
-**Test.** `test_a_sync_succeeds_only_if_the_stores_before_it_were_saved` in `tests/system/test_refused_stores_and_later_syncs.py`.
+**Test.** `test_a_sync_succeeds_only_if_the_stores_before_it_were_saved` in `tests/system/mmap/test_refused_mmap_writes_and_later_syncs.py`.

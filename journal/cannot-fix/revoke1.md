@@ -6,7 +6,7 @@ Bug: revoke1
 Before Linux 6.6 it also shows what Alice writes to a cached page. The other way round, Alice's mapping and her `read` show what Eve stores, and Alice's program may act on that or copy it.
 Those pages are not saved, and nothing new from the servers reaches Eve.
 
-**Expected failures.** The two tests that end in `while_the_host_has_yet_to_hear`, in `tests/system/test_shared_host_revocation.py`.
+**Expected failures.** The two tests that end in `while_the_host_has_yet_to_hear`, in `tests/system/shared_host/test_shared_host_revocation.py`.
 
 **The way round.** End the user's processes on the shared hosts, and then revoke.
 

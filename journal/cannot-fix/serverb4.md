@@ -4,7 +4,7 @@
 An edit of its source in another volume, made later, gets the old time if neither that volume nor the editor has heard of the step. `make` then skips it.
 They hear within 0.1 s, or when the root volume can be reached again.
 
-**Expected failure.** `test_a_step_of_the_clock_that_neither_an_editor_nor_its_volume_has_heard_of_hides_no_edit` in `tests/system/test_leases_and_order.py`.
+**Expected failure.** `test_a_step_of_the_clock_that_neither_an_editor_nor_its_volume_has_heard_of_hides_no_edit` in `tests/system/cache/test_leases_and_order.py`.
 
 **The way round.** Let the clocks of group 1's servers only slew while they serve, as chrony does by default after its first three updates. A step while they are stopped, as at boot, counts too, and so does a
 failover to a server whose clock is ahead. After any of these,

@@ -148,7 +148,7 @@ class Case:
                 yield "twice" if len(set(notes)) < len(notes) else "bystander", f"the notes of job {name} are {notes}"
             if job["mode"] == "chaos":
                 self.counts["bystanders that noticed chaos"] += undone
-            elif undone and self._outlasted_its_daemon(job):  # a known issue, which test_found_by_history.py shows
+            elif undone and self._outlasted_its_daemon(job):  # a known issue, which test_regressions_from_recorded_histories.py shows
                 self.counts["bystanders undone by a new daemon"] += 1
             elif undone:
                 yield "bystander", f"job {name} rolled back a process that depended on no wrong guess"

@@ -13,6 +13,7 @@ from pathlib import Path
 from .job import Job, local
 
 ROOT = Path(__file__).resolve().parents[2]
+PROGRAMS = ROOT / "tests/system/programs"
 BIN = Path(os.environ.get("AHEAD_BIN", ROOT / "build/bin")).resolve()
 KERNEL = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 LEASE_TERM = 0.6  # seconds
@@ -84,10 +85,13 @@ class Client:
 class Lab:
     """A cluster, for a `with` block. `scratch` is an empty local folder that goes with it."""
 
-    def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None, leases=None, outages_outlast_leases=False):
+    def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None, leases=None, outages_outlast_leases=False,
+                 is_virtual=False):
         """`leases` says whether its clients take read leases. By default AHEAD_LEASES does.
 
-        With `outages_outlast_leases`, cutting a link or stopping a server returns once leases have run out, so that jobs must guess."""
+        With `outages_outlast_leases`, cutting a link or stopping a server returns once leases have run out, so that jobs must guess.
+        With `is_virtual`, its clients have the settings that a virtual machine gets by default."""
+        self._client_settings = ["clock_keeps_running = false"] * is_virtual
         self._outages_outlast_leases = outages_outlast_leases
         self._environment = {} if leases is None else {"AHEAD_LEASES": "on" if leases else "off"}
         self.servers, self.groups, self._jobs = servers, groups or 1, []
@@ -124,13 +128,14 @@ class Lab:
         """`user` is "UID:GID[:GROUP...]"; `settings` are lines such as 'cache_size = "8MiB"'."""
         if KERNEL < (6, 16) and not any(line.startswith("syncfs_may_miss_writes") for line in settings):
             settings = [*settings, "syncfs_may_miss_writes = true"]  # or no fault would meet an unsaved write
-        self.command("client", name, *_options(rtt=rtt, mbit=mbit, office=office, user=user, skew=skew, set=settings))
+        self.command("client", name, *_options(rtt=rtt, mbit=mbit, office=office, user=user, skew=skew,
+                                               set=[*self._client_settings, *settings]))
         return Client(self, name)
 
     def shared_host(self, name, rtt="0ms", policy=None, settings=()):
         """Needs root. `policy` is as in its certificate: "host;users=1000-1999;root"."""
         self._top.chmod(0o711)
-        self.command("client", name, "--shared", *_options(rtt=rtt, user=policy, set=settings))
+        self.command("client", name, "--shared", *_options(rtt=rtt, user=policy, set=[*self._client_settings, *settings]))
         return Client(self, name)
 
     def server(self, which, action):

@@ -1,5 +1,5 @@
 # Tests that speak the protocol to a lab's servers directly, as a hostile user could. They are built
-# with the unit tests, and tests/system/test_hostile.py runs them.
+# with the unit tests, and tests/system/security/test_hostile.py runs them.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(hostile_test EXCLUDE_FROM_ALL ${sources})
 target_include_directories(hostile_test PRIVATE ${CMAKE_SOURCE_DIR}/tests)

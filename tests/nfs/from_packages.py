@@ -3,7 +3,7 @@ import os
 
 import pytest
 from harness import ROOT, ahead, local
-from test_install import USERS, Site, commands_in, follow_the_guide
+from harness.rigs.install import USERS, Site, commands_in, follow_the_guide
 
 assert os.environ.get("IN_GUEST"), "run this with ./dev nfs"
 

@@ -1,0 +1,1 @@
+"""What the system tests of one subject share."""

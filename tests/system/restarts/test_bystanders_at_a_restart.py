@@ -1,0 +1,36 @@
+"""A restart of the daemon undoes no process that guessed right."""
+import os
+import time
+
+import pytest
+from harness import PYTHON, eventually
+from harness.rigs.ended_jobs import has_no_batches
+from harness.rigs.file import script_file
+
+# A process that comes back from a checkpoint is a clone, whose page faults are counted from zero.
+WRITER = """import os, resource, sys
+ballast = [bytes(200) + b"x" for _ in range(100_000)]
+del ballast
+before = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+file = os.open("log", os.O_WRONLY | os.O_APPEND)
+os.fsync(file), open(sys.argv[1]).readline()
+os.mkdir("new"), os.write(file, b"line"), os.fsync(file)
+print("calm" if resource.getrusage(resource.RUSAGE_THREAD).ru_minflt >= before else "undone")"""
+
+
+@pytest.mark.known_bug("down10", controls=("control",))
+@pytest.mark.parametrize("last", ["exit", "wait"], ids=["outlives_its_command", "control"])
+def test_a_restart_of_the_daemon_does_not_roll_back_a_background_process(lab, last):
+    """P5: once any process has held up its own end, a restart sends back each that has a checkpoint, though none was killed."""
+    ann = lab.client("ann", "20ms")
+    ann.plain(": >log; ls"), os.mkfifo(go := lab.scratch / "go")
+    job = ann.start(f"{PYTHON} {script_file(lab, WRITER)} {go} & {last}")
+    with open(go, "w", buffering=1) as line:
+        if last == "exit":
+            job.process.wait()
+        eventually(lambda: has_no_batches(ann))
+        ann.link("--cut"), line.write("\n")
+        eventually(lambda: not has_no_batches(ann)), time.sleep(0.5)
+    ann.daemon("kill"), lab.server(1, "kill")  # or the lab's link would still deliver the batch
+    ann.link("--heal"), lab.server(1, "start"), ann.daemon("start")
+    assert job.read_line() == "calm\n"

@@ -1,0 +1,145 @@
+"""P92 on a shared host, whose users have a file's pages in common."""
+import select
+import signal
+from pathlib import Path
+
+import pytest
+from harness import ahead, eventually
+from harness.lab import KERNEL
+from harness.own_disks import needs_root
+from harness.rigs.host import ALICE, BOB, EVE, Login, session
+
+pytestmark = needs_root
+MAP = "(view := mmap.mmap(file := os.open('notes', os.O_RDWR), 0))[:]"
+HOLDS = {"mapping": "(file := os.open('notes', 0)), (view := libc.mmap(0, 6, 1, 1, file, 0)), os.close(file)",
+         "descriptor": "os.open('notes', 0)", "stores": MAP}
+
+
+@pytest.fixture
+def centre(lab):
+    centre = lab.client("centre", user="0:0")
+    centre.plain("umask 0; chmod 777 .; printf public >notes; printf other >other")
+    return centre
+
+
+@pytest.fixture
+def host(lab, centre):
+    return lab.shared_host("farm")
+
+
+def revoke_eve(lab):
+    ahead(f"user revoke {lab.folder} uid:{EVE}")
+
+
+def is_killed(user):
+    return user.program.process.poll() == -signal.SIGKILL
+
+
+@pytest.mark.parametrize("hold", HOLDS)
+def test_only_the_revoked_users_processes_that_share_pages_with_another_user_are_killed(lab, centre, host, hold):
+    alice, eve = session(host, ALICE), session(host, EVE)
+    spared = {session(host, EVE): use for use in ["os.getcwd()", "os.open('other', 0)", "os.open('notes', os.O_WRONLY)"]}
+    for user, use in {alice: MAP, eve: HOLDS[hold], **spared}.items():
+        user(use)
+    revoke_eve(lab)
+    eventually(lambda: is_killed(eve))
+    assert Login(host, BOB).plain("cat notes").output == "public"
+    assert alice("view.write(b'secret'), view.flush()") == "(6, None)"
+    assert centre.plain("cat notes").output == "secret"
+    assert [user("1 + 1") for user in spared] == ["2"] * 3
+
+
+def test_a_revoked_users_mapping_goes_before_another_user_opens_the_file(lab, centre, host):
+    eve = session(host, EVE)
+    eve(MAP)
+    revoke_eve(lab)
+    assert "Input/output error" in Login(host, EVE).plain("cat other", status=None).errors
+    assert eve("view.write(b'forged')") == "6"
+    assert session(host, ALICE)(f"{MAP}, view.write(b'P'), view.flush()") == "(b'public', 1, None)"
+    eventually(lambda: is_killed(eve))
+    assert centre.plain("cat notes").output == "Public"
+
+
+def test_a_store_from_before_the_host_has_heard_is_not_saved_in_another_users_name(lab, centre, host):
+    alice, eve = session(host, ALICE), session(host, EVE)
+    eve(MAP), alice(MAP)
+    host.link("--cut")
+    revoke_eve(lab)
+    assert eve("view.write(b'forged')") == "6"
+    alice.program.tell("view.flush()\n")
+    host.link("--heal")
+    assert alice.program.read_line() == "EIO\n"
+    eventually(lambda: is_killed(eve))
+    assert Login(host, BOB).plain("cat notes").output == centre.plain("cat notes").output == "public"
+    assert alice("view[:]") == "b'public'"
+
+
+@pytest.mark.skipif(KERNEL < (6, 6), reason="a write goes through the cached page there")
+def test_a_write_from_before_the_host_has_heard_never_reaches_the_old_mapping(lab, centre, host):
+    alice, eve = session(host, ALICE), session(host, EVE)
+    alice("(reader := os.open('notes', 0)), (writer := os.open('notes', os.O_RDWR)), os.pread(reader, 6, 0)"), eve(MAP)
+    host.link("--cut")
+    revoke_eve(lab)
+    assert alice("os.write(writer, b'secret')") == "6"
+    process = alice.program.process
+    alice.program.tell("os.read(reader, 6)\n")
+    # She has read it, or waits for its page.
+    eventually(lambda: select.select([process.stdout], [], [], 0)[0] or ") D " in Path(f"/proc/{process.pid}/stat").read_text())
+    eve.program.tell("view[:]\n")
+    host.link("--heal")
+    assert alice.program.read_line() == "b'secret'\n"
+    assert "secret" not in eve.program.finish(-signal.SIGKILL).output
+
+
+def test_a_descriptor_that_outlives_her_processes_keeps_the_file_from_being_saved_or_read_anew(lab, centre, host):
+    """It is in a socket, where /proc does not show it."""
+    alice, eve = session(host, ALICE), session(host, EVE)
+    alice(MAP)
+    eve("socket.send_fds((pair := socket.socketpair())[0], [b'.'], [file := os.open('notes', os.O_RDWR)]), os.close(file)")
+    revoke_eve(lab)
+    Login(host, EVE).plain("true", status=None)
+    centre.plain("printf secret 1<>notes")
+    assert "Input/output error" in Login(host, BOB).plain("cat notes", status=1).errors
+    eve.program.tell(), eve.program.finish(None)
+    eventually(lambda: Login(host, BOB).plain("cat notes", status=None).output == "secret")
+    assert session(host, BOB)(f"{MAP}, view.write(b'S'), view.flush()") == "(b'secret', 1, None)"
+
+
+@pytest.mark.known_bug("revoke1")
+def test_a_revoked_user_sees_no_store_of_anothers_while_the_host_has_yet_to_hear(lab, host):
+    """Neither the store nor the load sends a request, and `user revoke` waits for no host."""
+    alice, eve = session(host, ALICE), session(host, EVE)
+    alice(MAP), eve(MAP)
+    host.link("--cut")
+    revoke_eve(lab)
+    alice("view.write(b'secret')")
+    seen = eve("view[:]")
+    host.link("--heal")
+    assert seen != "b'secret'"
+
+
+@pytest.mark.known_bug("revoke1")
+def test_nobody_reads_a_revoked_users_store_while_the_host_has_yet_to_hear(lab, host):
+    alice, eve = session(host, ALICE), session(host, EVE)
+    eve(MAP), alice("(view := mmap.mmap(os.open('notes', 0), 0, prot=mmap.PROT_READ))[:]")
+    host.link("--cut")
+    revoke_eve(lab)
+    eve("view.write(b'forged')")
+    seen = alice("view[:]")
+    host.link("--heal")
+    assert seen == "b'public'"
+
+
+@pytest.mark.known_bug("revoke2")
+@pytest.mark.parametrize("hold, use", [
+    ("watch('.')", "os.mkdir('secret')"),
+    ("os.open('pipe', os.O_RDWR | os.O_NONBLOCK)", "os.write(os.open('pipe', os.O_WRONLY), b'secret')"),
+], ids=["watch", "fifo"])
+def test_a_revoked_user_hears_nothing_more_through_a_watch_or_a_fifo(lab, centre, host, hold, use):
+    centre.plain("mkfifo -m 666 pipe")
+    alice, eve = session(host, ALICE), session(host, EVE)
+    eve(f"(ear := {hold})")
+    revoke_eve(lab)
+    assert "Input/output error" in Login(host, EVE).plain("cat other", status=None).errors  # the host has heard
+    alice(use)
+    assert is_killed(eve) or "secret" not in eve("os.read(ear, 9999)")

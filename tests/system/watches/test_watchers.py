@@ -1,0 +1,183 @@
+"""An inotify watch on the share hears what colleagues and jobs have saved, on the mount and in a job."""
+import os
+
+import pytest
+from harness import eventually, local
+from harness.rigs import host_kernel as host_kernel_rig
+from harness.rigs.callers import python
+from harness.rigs.host import ALICE, EVE, Login, session
+from harness.stale import NEW, PAUSE, Stale
+
+host = host_kernel_rig.host
+EVENTS = "create,delete,modify,close_write,attrib,move,delete_self"
+
+
+class Watch:
+    def __init__(self, start, path, *flags, **options):
+        self.program = start(f"exec timeout 40 inotifywait -m -e {EVENTS} --format '%e %f' {path} 2>&1", *flags, **options)
+        self.heard = []
+        self.hears("Watches established.")
+
+    def hears(self, *events):
+        awaited = set(events)
+        while awaited:
+            line = self.program.read_line()
+            assert line, f"{awaited} are not among {self.heard}"
+            self.heard.append(line.strip())
+            awaited.discard(line.strip())
+
+
+STEPS = [("echo a >top.v", ["CREATE top.v", "MODIFY top.v", "CLOSE_WRITE,CLOSE top.v"]),
+         ("echo b >>old.v", ["MODIFY old.v", "CLOSE_WRITE,CLOSE old.v"]), ("chmod 755 old.v", ["ATTRIB old.v"]),
+         ("echo c >>old.v", ["MODIFY old.v"]), ("mv top.v chip.v", ["MOVED_FROM top.v", "MOVED_TO chip.v"]),
+         ("mkdir sim", ["CREATE,ISDIR sim"]), ("mv sim run", ["MOVED_FROM,ISDIR sim", "MOVED_TO,ISDIR run"]),
+         ("mv chip.v run", ["DELETE chip.v"]), ("ln -s old.v link", ["CREATE link"]), ("rm -r run", ["DELETE,ISDIR run"])]
+
+
+@pytest.mark.parametrize("author", ["a colleague", "a job"])
+@pytest.mark.parametrize("watcher", ["by name", "from inside", "in a job", "in a job with wrong guesses"])
+def test_a_watch_on_a_folder_hears_each_kind_of_change_and_changes_nothing(lab, author, watcher):
+    farm, office = lab.client("farm"), lab.client("office", rtt="10ms")
+    farm.plain("mkdir rtl; touch rtl/old.v")
+    if "job" in watcher:
+        watch = Watch(office.start, ".", *["--chaos", "20"] * ("wrong" in watcher), cwd="rtl")
+    else:
+        watch = Watch(office.start_plain, "rtl") if watcher == "by name" else Watch(office.start_plain, ".", cwd="rtl")
+    for script, events in STEPS:
+        (farm.plain if author == "a colleague" else office.run)(script, cwd="rtl")
+        state = farm.plain("find . -printf '%p %i %s %m %C@ %T@\n'").output
+        watch.hears(*events)
+        assert sorted(office.plain("find . -printf '%p %i %s %m %C@ %T@\n'").output.splitlines()) == sorted(state.splitlines())
+
+
+def test_a_watch_on_the_root_or_on_a_file_hears_too(lab):
+    farm, office = lab.client("farm"), lab.client("office")
+    farm.plain("mkdir rtl empty; touch rtl/top.v")
+    root, file, folder = (Watch(office.start_plain, path) for path in (office.mount, "rtl/top.v", "empty"))
+    farm.plain("touch new; echo >>rtl/top.v")
+    root.hears("CREATE new"), file.hears("MODIFY")
+    farm.plain("sed -i 1d rtl/top.v; rmdir empty")
+    file.hears("DELETE_SELF"), folder.hears("DELETE_SELF")
+    assert office.plain("ls . rtl").output.split() == [".:", "new", "rtl", "rtl:", "top.v"]
+
+
+def test_a_watcher_hears_what_it_missed_while_the_servers_were_away(lab):
+    farm, office = lab.client("farm"), lab.client("office")
+    office.plain("mkdir rtl; cd rtl; touch edited removed same")
+    watch = Watch(office.start_plain, "rtl")
+    office.plain("ls -l rtl"), office.link("--cut")
+    farm.plain("echo >>edited; rm removed; mkdir made", cwd="rtl")
+    lab.server(1, "kill"), lab.server(1, "start"), office.link("--heal")
+    watch.hears("MODIFY edited", "DELETE removed", "CREATE,ISDIR made")
+    farm.plain("mkdir rtl/last"), watch.hears("CREATE,ISDIR last")
+    assert not any("same" in event for event in watch.heard)
+
+
+@pytest.mark.unsanitized
+def test_a_watch_hears_while_the_daemon_searches_long_for_others(lab):
+    """A preloaded library makes each descriptor take a tenth of a second, as if there were millions."""
+    (lab.scratch / "slow.c").write_text("""#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t readlinkat(int folder, const char* name, char* text, size_t room) {
+  write(2, "searching\\n", 10), usleep(100000);
+  return syscall(SYS_readlinkat, folder, name, text, room);
+}""")
+    local("cc -w -shared -fPIC slow.c -o slow.so", lab.scratch)
+    farm = lab.client("farm")
+    farm.start_plain("mkdir rtl; for _ in {1..600}; do exec {file}</dev/null; done; echo; exec sleep 200").read_line()
+    lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/slow.so"]
+    watch = Watch(lab.client("office").start_plain, "rtl")
+    eventually(lambda: "searching" in lab.logs()["office"])
+    farm.plain("touch rtl/new"), watch.hears("CREATE new")
+
+
+def test_a_watch_in_a_job_outlasts_its_daemon(lab):
+    farm, office = lab.client("farm"), lab.client("office")
+    farm.plain("mkdir rtl")
+    earlier = Watch(office.start, "rtl")
+    office.daemon("kill"), office.daemon("start")
+    farm.start_plain("while touch rtl/new && rm rtl/new; do sleep 0.2; done"), earlier.hears("CREATE new")
+
+
+def test_a_jobs_watches_keep_their_numbers_and_are_told_of_each_gap(lab):
+    lab.volume("create", "chip")
+    farm, office = lab.client("farm", user="0:0"), lab.client("office", user="1000:1000")
+    farm.plain("mkdir -p chip/rtl home/me gone unwanted; touch file; chmod 711 home; chmod 755 chip")
+    job = office.start(python(lab, f"""
+        import ctypes, struct
+        libc, IN_CREATE_OR_MODIFY = ctypes.CDLL(None), 0x102
+        events = libc.inotify_init()
+        def watch(path): return libc.inotify_add_watch(events, path.encode(), IN_CREATE_OR_MODIFY)
+        def hear(*awaited):
+            left = set(awaited)
+            while left:
+                data = os.read(events, 4096)
+                while data:
+                    number, mask, _, length = struct.unpack_from("iIII", data)
+                    assert (number, mask) in awaited or mask in (2, 0x4000), (number, mask)
+                    left.discard((number, mask))
+                    data = data[16 + length:]
+            print(flush=True)
+        rtl, me, gone, unwanted, file, local = map(watch, "chip/rtl home/me gone unwanted file {lab.scratch}".split())
+        hear(), hear((-1, 0x4000), (gone, 0x8000))  # IN_Q_OVERFLOW, IN_IGNORED
+        assert watch("chip/moved") == rtl and watch(".") > local and libc.inotify_rm_watch(events, unwanted) == 0
+        hear((unwanted, 0x8000)), hear((-1, 0x4000)), hear((rtl, 0x100), (me, 0x100), (file, 2), (local, 0x100))"""))
+    job.read_line(), office.daemon("kill"), farm.plain("mv chip/rtl chip/moved; rmdir gone"), office.daemon("start")
+    job.read_line(), job.read_line(), office.daemon("stop"), office.daemon("start"), job.read_line()
+    farm.plain(f"touch unwanted/new chip/moved/new home/me/new {lab.scratch}/new; echo >>file")
+    job.finish()
+
+
+def test_a_watcher_never_hears_of_a_guess(lab):
+    stale = Stale(lab, f"""exec 3< <(timeout 40 inotifywait -m -e create --format %f . 2>&1); read -u 3; read -u 3; {PAUSE}
+        touch made-of-$(cat header); mkdir next; read -u 3 first; read -u 3 second; echo $first $second; kill $!""")
+    assert stale.heal().output.splitlines()[-1] == f"made-of-{NEW} next"
+
+
+def test_a_program_that_is_started_at_once_keeps_its_name(lab):
+    office = lab.client("office")
+    office.plain("mkdir bin")
+    watch = Watch(office.start_plain, "bin")
+    runner = office.start_plain("for n in {1..20}; do until [ -x bin/$n ]; do :; done;"
+                                "bin/$n 0.1 & sleep 0.05; readlink /proc/$!/exe || :; done")
+    for number in range(1, 21):
+        office.run(f"cp /bin/sleep new; mv new bin/{number}")
+    assert "deleted" not in runner.finish().output
+    watch.hears(*(f"CREATE {number}" for number in range(1, 21)))
+
+
+@pytest.mark.parametrize("way", ["start_plain", "start"])
+def test_node_hears_a_colleague_and_itself(lab, way):
+    farm, office = lab.client("farm"), lab.client("office", rtt="10ms")
+    farm.plain("mkdir rtl")
+    node = getattr(office, way)("""timeout 40 node -e 'const fs = require("fs");
+        fs.watch("rtl", (kind, name) => name == "mine" ? process.exit(0) : fs.writeFileSync("rtl/mine", name)); console.log()'""")
+    node.read_line(), farm.plain("touch rtl/theirs"), node.finish()
+    assert farm.plain("cat rtl/mine").output == "theirs"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
+@pytest.mark.parametrize("closing", ["chmod 711 top/rtl", "chmod 700 top"])
+@pytest.mark.parametrize("is_hidden", [False, True])
+def test_a_user_who_has_been_shut_out_hears_no_colleague_through_another_users_watch(lab, host, closing, is_hidden):
+    farm = lab.client("desk", user=f"{ALICE}:{ALICE}")
+    farm.plain("umask 022; mkdir -p top/rtl")
+    eve = session(host, EVE)
+    eve("(watcher := watch('top/rtl')), (ends := socket.socketpair())")
+    if is_hidden:  # from /proc
+        eve("socket.send_fds(ends[0], [b'.'], [watcher]), os.close(watcher)")
+    alice = Watch(Login(host, ALICE).start, "top/rtl")
+    at_home = Watch(lab.client("home", rtt="200ms", user=f"{ALICE}:{ALICE}").start_plain, "top/rtl")
+    farm.plain(closing)
+    for number in range(5):
+        farm.plain(f"mkdir top/rtl/secret{number}"), at_home.hears(f"CREATE,ISDIR secret{number}")
+    Login(host, ALICE).plain("chmod 755 top top/rtl; mkdir top/rtl/public"), alice.hears("CREATE,ISDIR public")
+    heard = eve(f"os.read({'socket.recv_fds(ends[1], 1, 1)[1][0]' if is_hidden else 'watcher'}, 9999)")
+    assert "public" in heard and "secret" not in heard
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
+@pytest.mark.parametrize("user", [0, ALICE])
+def test_a_watch_in_a_job_on_a_shared_host_is_refused_rather_than_silent(host, user):
+    errors = Login(host, user).run("timeout 20 inotifywait -e create .", status=1).errors
+    assert "cannot be watched" in errors and "Operation not supported" in errors
