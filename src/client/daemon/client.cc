@@ -208,6 +208,12 @@ class Daemon final : public Client {
       done(true);
     });
   }
+  void correct_names_by(CorrectNames correct) override {
+    call<bool>([&](auto done) {
+      jobs_.correct_names_by(correct);
+      done(true);
+    });
+  }
   void follow(Ino folder) override {
     asio::post(io_, [this, folder] {
       if (!engine_.stopped()) engine_.router().link(volume_of(folder)).watch({folder});

@@ -16,6 +16,7 @@
 #include "client/daemon/job_deadlines.h"
 #include "client/daemon/saved_changes.h"
 #include "client/daemon/temp_recovery.h"
+#include "client/daemon/vacated_names.h"
 #include "fs/guess.h"
 #include "fs/mutation.h"
 #include "wire/local/cache_view.h"
@@ -106,7 +107,9 @@ class Client {
   // `hear` runs on the client's own thread and must not wait. It is told, as a hint, of the names
   // that jobs and other clients change, once the cache shows them. An empty one ends that.
   virtual void hear_of_names(std::function<void(const Names&)> hear) = 0;
-  // Likewise, of the times when such news may have been lost.
+  // Likewise, but a job's verdict waits for it.
+  virtual void correct_names_by(CorrectNames correct) = 0;
+  // As hear_of_names(), of the times when such news may have been lost.
   virtual void hear_of_gaps(std::function<void()> hear) = 0;
   // Has the servers send the changes in a folder whose names they have not told. It does not wait.
   virtual void follow(Ino folder) = 0;

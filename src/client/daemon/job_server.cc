@@ -162,6 +162,7 @@ void JobServer::resume_paused() {
 void JobServer::send(Job& job, const ToJob& message) {
   // What fails as we stop is for the next daemon to answer.
   if (!job.socket || (job.greeted && engine_.stopped())) return;
+  if (job.corrections > 0) return job.held_messages.push_back(message);
   job.socket->send(encode(message));
   count_unread(job);
   if (unread_bytes_ <= 2 * kJobMessageBytes) return;
@@ -388,27 +389,13 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
   const MappedFiles::Changes changes = mapped_files_.note_sending(unsent.batch);
   Usage unnoted;
   const size_t uses_before = job->usage.size();
-  std::map<Ino, bool> parts;  // whether the file's last is unfinished
-  for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
-    const auto* write = std::get_if<Mutation>(step);
-    if (!write || write->verb != Verb::write) continue;
-    // The very last part may have neither flag.
-    const auto begun = job->long_writes.find(write->ino);
-    if (write->has(Mutation::kUnfinished) || write->has(Mutation::kContinues) ||
-        parts.contains(write->ino) ||
-        (begun != job->long_writes.end() && begun->second.expects_part))
-      parts[write->ino] = write->has(Mutation::kUnfinished);
-  }
-  for (const auto& [file, is_unfinished] : parts) {
-    LongWrite& write = job->long_writes[file];
-    write.unjudged_parts++;
-    write.expects_part = is_unfinished;
-  }
+  const std::map<Ino, bool> parts = note_sent_parts(*job, unsent.batch);
+  std::vector<VacatedName> vacated = vacated_names(unsent.batch, engine_.cache().view());
   if (unsent.number != 0) job->guarded_batches.insert(unsent.number);
   engine_.submit(
       std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
       [this, job, parts, spoiled, changes, charged = unsent.charge, number = unsent.number,
-       takes_lock = unsent.takes_lock](Result<Verdict> verdict) {
+       takes_lock = unsent.takes_lock, vacated = std::move(vacated)](Result<Verdict> verdict) {
         mapped_files_.note_verdict(changes,
                                    verdict && verdict->outcome == Verdict::Outcome::passed);
         if (job->guarded_batches.erase(number) > 0) engine_.held_locks().note_verdict(number);
@@ -426,6 +413,7 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
             verdict->has_expired() && !engine_.job_deadlines().is_alive(*job->stream);
         if (job->has_expired) return;
         send_to_mount(*verdict, spoiled);
+        if (verdict->outcome == Verdict::Outcome::passed) await_corrected_names(job, vacated);
         send(*job, std::move(*verdict));
       },
       job->lease_reader);

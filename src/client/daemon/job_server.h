@@ -15,6 +15,7 @@
 #include "client/daemon/lossy_files.h"
 #include "client/daemon/mapped_files.h"
 #include "client/daemon/temp_recovery.h"
+#include "client/daemon/vacated_names.h"
 #include "client/fetch/warmer.h"
 #include "wire/net/plain_socket.h"
 
@@ -66,6 +67,7 @@ class JobServer {
   bool may_send_more(StreamId stream) const;
   LossyFiles& lossy_files() { return lossy_files_; }
   MappedFiles& mapped_files() { return mapped_files_; }
+  void correct_names_by(CorrectNames correct) { correct_names_ = std::move(correct); }
   uint64_t running() const { return running_; }  // for any thread
 
  private:
@@ -130,7 +132,9 @@ class JobServer {
     std::optional<SeenPlace> temp_place;
     std::list<Want> questions;           // that await an answer, for the inodes that they name
     std::set<uint64_t> guarded_batches;  // submitted and unjudged, by UnsentBatch::number
-    Clock::time_point quiet_at;          // once it has gone: see JobDeadlines
+    size_t corrections = 0;              // of the kernel's names, for which `held_messages` wait
+    std::vector<ToJob> held_messages;
+    Clock::time_point quiet_at;  // once it has gone: see JobDeadlines
   };
   using JobPtr = std::shared_ptr<Job>;
 
@@ -156,6 +160,9 @@ class JobServer {
   void end_stream(StreamId stream, const std::optional<SeenPlace>& temp_place);
   void recover_temp_folder(StreamId stream, const SeenPlace& place, unsigned failures);
   void submit(const JobPtr& job, UnsentBatch unsent);
+  // Of long writes. Returns whether each file's last part is unfinished.
+  static std::map<Ino, bool> note_sent_parts(Job& job, const Batch& batch);
+  void await_corrected_names(const JobPtr& job, const std::vector<VacatedName>& names);
   void note_judged_parts(Job& job, const std::map<Ino, bool>& parts, bool have_passed);
   void keep_open(Job& job, std::vector<Ino> inos);
   void repeat_verdict(const JobPtr& job, Batch batch);
@@ -203,6 +210,7 @@ class JobServer {
   std::map<Ino, std::deque<UnsavedWrites>> unsaved_writes_;
   LossyFiles lossy_files_;
   MappedFiles mapped_files_;
+  CorrectNames correct_names_;
   uint64_t last_serial_ = 0;
   std::set<JobPtr> barred_jobs_;  // with unsent batches, or ended with their streams still open
   std::set<StreamId> cut_off_;

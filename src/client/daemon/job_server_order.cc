@@ -108,6 +108,45 @@ bool JobServer::awaits_stores(const Job& job, UnsentBatch& unsent,
   return true;
 }
 
+std::map<Ino, bool> JobServer::note_sent_parts(Job& job, const Batch& batch) {
+  std::map<Ino, bool> parts;  // whether the file's last is unfinished
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const auto* write = std::get_if<Mutation>(step);
+    if (!write || write->verb != Verb::write) continue;
+    // The very last part may have neither flag.
+    const auto begun = job.long_writes.find(write->ino);
+    if (write->has(Mutation::kUnfinished) || write->has(Mutation::kContinues) ||
+        parts.contains(write->ino) ||
+        (begun != job.long_writes.end() && begun->second.expects_part))
+      parts[write->ino] = write->has(Mutation::kUnfinished);
+  }
+  for (const auto& [file, is_unfinished] : parts) {
+    LongWrite& write = job.long_writes[file];
+    write.unjudged_parts++;
+    write.expects_part = is_unfinished;
+  }
+  return parts;
+}
+
+// The kernel drops an old entry first, and then takes its directory's lock, which a call that waits
+// for this very job may hold. So the job does not wait for the end of that for ever.
+void JobServer::await_corrected_names(const JobPtr& job, const std::vector<VacatedName>& names) {
+  using namespace std::chrono_literals;
+  if (names.empty() || !correct_names_ || !job->socket || are_all_barred_) return;
+  const auto timer = std::make_shared<asio::steady_timer>(retry_.get_executor(), 5s);
+  const auto done = [weak = std::weak_ptr(timer), executor = retry_.get_executor()] {
+    asio::post(executor, [weak] {
+      if (const auto waiting = weak.lock()) waiting->cancel();
+    });
+  };
+  if (!correct_names_(static_cast<pid_t>(job->status.pid), names, done)) return;
+  job->corrections++;
+  timer->async_wait([this, job, timer](asio::error_code) {
+    if (--job->corrections > 0) return;
+    for (const ToJob& message : std::exchange(job->held_messages, {})) send(*job, message);
+  });
+}
+
 bool JobServer::awaits_turn_for_long_write(const Job& job, const UnsentBatch& unsent,
                                            const std::function<void()>& wake) {
   for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {

@@ -148,9 +148,22 @@ bool KernelFiles::is_widened(Ino ino) {
   return widened_.contains(ino);
 }
 
-void KernelFiles::forget(Ino ino) {
+void KernelFiles::note_known(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  known_[ino]++;
+}
+
+bool KernelFiles::is_known(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  return known_.contains(ino);
+}
+
+void KernelFiles::forget(Ino ino, uint64_t times) {
   forget_pages(ino);
   const std::lock_guard lock(mutex_);
+  if (const auto known = known_.find(ino); known != known_.end()) {
+    if ((known->second -= std::min(times, known->second)) == 0) known_.erase(known);
+  }
   widened_.erase(ino);
 }
 

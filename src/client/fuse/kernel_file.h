@@ -94,8 +94,11 @@ class KernelFiles {
   // From now on the kernel is to let everybody open the file: see kernel_checks.h. False if it did.
   bool widen(Ino ino);
   bool is_widened(Ino ino);
-  // The kernel has dropped the inode.
-  void forget(Ino ino);
+  // The kernel has been told of an inode that is no directory, and has not dropped it since.
+  void note_known(Ino ino);
+  bool is_known(Ino ino);
+  // The kernel has dropped the inode, of which it had been told so many times.
+  void forget(Ino ino, uint64_t times);
 
  private:
   struct Pages {
@@ -110,6 +113,7 @@ class KernelFiles {
   std::unordered_multiset<Ino> written_;
   std::unordered_map<Ino, Pages> pages_;
   std::unordered_map<Ino, uint64_t> least_sizes_;
+  std::unordered_map<Ino, uint64_t> known_;  // how often the kernel has been told
   std::unordered_set<Ino> widened_;
 };
 

@@ -156,7 +156,7 @@ void forget(fuse_req_t request, fuse_ino_t number, uint64_t times) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
   if (SyncBarriers::is_barrier(number)) return fuse_reply_none(request);
   if (const Node node = node_at(number); node.alias == 0) {
-    mount.kernel_files.forget(node.ino);
+    mount.kernel_files.forget(node.ino, times);
     for (MountState* user : mount.all_users()) user->dentries.forgot(node.ino, times);
   }
   fuse_reply_none(request);
@@ -356,6 +356,7 @@ Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const cha
   AHEAD_TRY(snapshot_id);
   const fuse_ino_t number = number_of(*node, *snapshot_id);
   withhold_growth(request.mount, number, *status);
+  if (!inode.is_folder() && !node->alias) request.mount.kernel_files.note_known(inode.ino);
   if (inode.is_file()) spare_running_program(request, number);
   return fuse_entry_param{.ino = number, .attr = *status};
 }

@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "client/fuse/handles.h"
 #include "client/fuse/narrow_numbers.h"
+#include "client/fuse/open_names.h"
 #include "client/fuse/reader_throttle.h"
 #include "client/fuse/unlinks.h"
 #include "client/fuse/walk.h"
@@ -84,6 +85,7 @@ struct MountState {
   SelfAccess self_access;
   DentryTracker dentries{share, self_access};
   Walks walks{share, dentries, self_access};
+  OpenNames open_names{share, self_access, dentries, kernel_files};
   AdvisoryLocks advisory_locks;
   PageKeeper page_keeper{share.client(), advisory_locks, self_access, sync_barriers,
                          *common->untold_losses};

@@ -85,7 +85,8 @@ bool SelfAccess::is(pid_t thread) const {
 
 Result<Ino> SelfAccess::look_up(const std::string& path) {
   std::optional<KernelInode> found;
-  AHEAD_TRY(visit([&] { return (found = kernel_inode(mount_path_ + path)).has_value(); }));
+  AHEAD_TRY(visit(
+      [&] { return (found = kernel_inode(mount_path_ + path, AT_SYMLINK_NOFOLLOW)).has_value(); }));
   return found->ino;
 }
 

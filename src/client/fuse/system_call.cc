@@ -25,6 +25,8 @@ namespace {
 
 using Arguments = std::array<uint64_t, 6>;
 
+constexpr int kPatientAttempts = 50'000;  // at a thread's registers, which take some seconds
+
 struct PathArgument {
   uint64_t address = 0;
   Goal goal{};
@@ -281,8 +283,7 @@ std::optional<std::string> Caller::read_string(uint64_t address) const {
 std::optional<WriteCall> Caller::write_call() {
   constexpr uint64_t kNoAppend = 0x20;  // RWF_NOAPPEND, from Linux 6.9 on
   // Where the bytes go depends on this, and a busy machine may leave the thread runnable for long.
-  constexpr int kAttempts = 50'000;
-  WriteCall call{.registers = read_registers(kAttempts)};
+  WriteCall call{.registers = read_registers(kPatientAttempts)};
   long number = -1;
   Arguments arguments{};
   if (!parse_registers(call.registers, number, arguments)) return std::nullopt;
@@ -308,9 +309,8 @@ std::optional<WriteCall> Caller::write_call() {
   return call;
 }
 
-std::optional<SystemCall> Caller::system_call() {
-  constexpr int kAttempts = 250;
-  SystemCall call{.registers = read_registers(kAttempts)};
+std::optional<SystemCall> Caller::system_call(bool is_patient) {
+  SystemCall call{.registers = read_registers(is_patient ? kPatientAttempts : 250)};
   long number = -1;
   Arguments arguments{};
   if (!parse_registers(call.registers, number, arguments)) return std::nullopt;
@@ -337,9 +337,9 @@ std::optional<SystemCall> Caller::system_call() {
   return call;
 }
 
-std::optional<KernelInode> kernel_inode(const std::string& path) {
+std::optional<KernelInode> kernel_inode(const std::string& path, int flags) {
   struct statx found;
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE | STATX_MODE,
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | flags, STATX_INO | STATX_SIZE | STATX_MODE,
             &found) != 0)
     return std::nullopt;
   return KernelInode{makedev(found.stx_dev_major, found.stx_dev_minor), Ino{found.stx_ino},

@@ -83,8 +83,8 @@ class Caller {
   pid_t thread() const { return thread_; }
 
   // Empty if the system does not let us look, as under Yama or for a setuid program, and for a
-  // 32-bit call.
-  std::optional<SystemCall> system_call();
+  // 32-bit call. Unless `is_patient`, also if a busy machine leaves the thread runnable for long.
+  std::optional<SystemCall> system_call(bool is_patient = false);
   // Likewise empty, and also for io_uring and AIO. It may wait for the lock on the thread's
   // address space, which munmap holds while it has pages written. So hold nothing that writes need.
   std::optional<WriteCall> write_call();
@@ -104,7 +104,7 @@ struct KernelInode {
   uint64_t size = 0;
   mode_t mode = 0;
 };
-std::optional<KernelInode> kernel_inode(const std::string& path);
+std::optional<KernelInode> kernel_inode(const std::string& path, int flags = 0);  // of statx
 
 // Whether anything is mounted on a folder of that name, anywhere that the thread can see.
 bool has_mount_point_called(pid_t thread, std::string_view name);

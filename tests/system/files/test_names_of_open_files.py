@@ -68,11 +68,31 @@ def test_a_threads_folder_gives_the_same_links_as_its_process(lab, opener):
     assert job_with_input(lab, client, script, opener) == f"{client.mount}/dir/done\n{client.mount}/dir\nfirst\n1\n"
 
 
-@pytest.mark.known_bug("names1", controls=["nothing"])
-@pytest.mark.parametrize("change", ["renamed and replaced", "nothing"])
-def test_a_plain_program_is_not_given_another_files_name_for_an_inherited_one(lab, change):
-    """P1. It asks the kernel, which hears nothing of a job's renames."""
+REPLACEMENTS = {
+    "renamed": CHANGES["renamed and replaced"],
+    "removed": CHANGES["removed and replaced"],
+    "overwritten": "echo next >dir/new; mv dir/new dir/input",
+    "moved to another folder": MOVES["to another folder"]}
+PLAIN_LINK = "strace -o /dev/null readlink /dev/fd/0"
+
+
+def test_a_plain_program_is_not_given_another_files_name_for_an_inherited_one(lab):
+    """P1. It asks the kernel, which hears nothing of a job's renames by itself."""
     client = lab.client("client", "10ms")
-    client.plain(FILL)
-    script = f'{CHANGES[change]}; cat "$(strace -o /dev/null readlink /dev/fd/0)" || :'
-    assert job_with_input(lab, client, script) in ("first\n", "")
+    expected = {":": "dir/input", MOVES["with its folder"]: "old/input"}
+    expected |= dict.fromkeys(REPLACEMENTS.values(), "dir/input (deleted)")
+    for change, name in expected.items():
+        client.plain(FILL)
+        assert job_with_input(lab, client, f"{change}; {PLAIN_LINK}") == f"{client.mount}/{name}\n", change
+
+
+@pytest.mark.parametrize("flags", ["os.O_RDONLY", "os.O_PATH"])
+def test_the_jobs_parent_is_not_given_another_files_name_for_what_it_has_handed_down(lab, flags):
+    client = lab.client("client", "10ms")
+    (lab.scratch / "parent.py").write_text(f"""import os, subprocess, sys
+file = os.open("dir/input", {flags})
+subprocess.run(["{BIN}/ahead", "run", "--", "sh", "-ec", sys.argv[1]], pass_fds=[file], check=True)
+print(os.readlink(f"/proc/self/fd/{{file}}"))""")
+    for change in REPLACEMENTS.values():
+        output = client.plain(f"{FILL}; {PYTHON} {lab.scratch}/parent.py '{change}'").output
+        assert output == f"{client.mount}/dir/input (deleted)\n", change
