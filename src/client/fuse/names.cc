@@ -4,6 +4,7 @@
 #include "client/fuse/kernel_checks.h"
 #include "client/fuse/operations.h"
 #include "client/fuse/other_users.h"
+#include "client/fuse/shared_host.h"
 #include "wire/local/watch_probe.h"
 #include "wire/protocol/named_links.h"
 #include "wire/protocol/refused_naming.h"
@@ -179,6 +180,8 @@ Status make_node(Request& request, fuse_ino_t folder, const char* name, mode_t m
     const fuse_entry_param echo = Echoes::phantom(S_ISDIR(mode));
     return request.reply(fuse_reply_entry, &echo), Status();
   }
+  if (Walk::does_kernel_check && S_ISSOCK(mode))
+    AHEAD_TRY(request.mount.host->revoked_users().admit_listener(request, mode));
   return reply_entry(request, folder, name, create_inode(request, folder, name, mode));
 }
 

@@ -1,15 +1,11 @@
 #include "client/fuse/revoked_users.h"
 
 #include <signal.h>
-#include <sys/syscall.h>
-#include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <cinttypes>
-#include <sstream>
 
-#include "base/durable.h"
 #include "base/log.h"
+#include "client/fuse/holders.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -59,75 +55,6 @@ Status ask_about(const std::vector<MountState*>& users, Ino file) {
   return has_failed && !give_up_at ? Error{EIO} : Status();
 }
 
-bool has_uid(const std::string& thread, uid_t uid) {
-  const Result<std::string> status = read_file(thread + "/status");
-  const size_t at = status ? status->find("\nUid:") : std::string::npos;
-  std::array<uid_t, 4> uids{};  // real, effective, saved, and for files
-  return at != std::string::npos &&
-         std::sscanf(&(*status)[at], "\nUid: %u %u %u %u", &uids[0], &uids[1], &uids[2],
-                     &uids[3]) == 4 &&
-         std::ranges::count(uids, uid) > 0;
-}
-
-bool maps(const std::string& thread, dev_t device, Ino file) {
-  const Result<std::string> text = read_file(thread + "/maps");
-  std::istringstream lines(text ? *text : "");
-  for (std::string line; std::getline(lines, line);) {
-    unsigned high = 0, low = 0;
-    uint64_t ino = 0;
-    if (std::sscanf(line.c_str(), "%*s %*s %*s %x:%x %" SCNu64, &high, &low, &ino) == 3 &&
-        makedev(high, low) == device && Ino{ino} == file)
-      return true;
-  }
-  return false;
-}
-
-std::vector<std::string> paths_in(const std::string& folder) {
-  const auto names = list_folder(folder);  // a process may end at any time
-  std::vector<std::string> paths;
-  for (const std::string& name : names ? *names : std::vector<std::string>())
-    paths.push_back(concat(folder, "/", name));
-  return paths;
-}
-
-bool can_map(const std::string& thread, dev_t device, Ino file) {
-  return std::ranges::any_of(paths_in(thread + "/fd"), [&](const std::string& descriptor) {
-    const std::optional<KernelInode> open = kernel_inode(descriptor);
-    struct stat link;  // whose own mode says whether the descriptor reads
-    return open && open->device == device && open->ino == file &&
-           ::lstat(descriptor.c_str(), &link) == 0 && (link.st_mode & S_IRUSR);
-  });
-}
-
-// By its folder in /proc, which no later process with that id can have.
-void kill_process(pid_t process, const Fd& folder) {
-  constexpr long kPidfdSendSignal = 424;  // from Linux 5.1 on
-  if (syscall(kPidfdSendSignal, folder.get(), SIGKILL, nullptr, 0) != 0 && errno != ESRCH)
-    ::kill(process, SIGKILL);
-}
-
-// A holder may fork meanwhile, so this goes on until it finds no new one.
-void kill_holders(uid_t uid, dev_t device, Ino file) {
-  std::set<pid_t> killed;
-  for (bool has_found = true; std::exchange(has_found, false);) {
-    for (const pid_t process : all_processes()) {
-      const std::string path = concat("/proc/", process);
-      if (process == ::getpid() || killed.contains(process) || !has_uid(path, uid)) continue;
-      const Fd folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-      // One that maps the file and then closes it is found by the second look.
-      const auto holds = [&](const std::string& thread) {
-        return can_map(thread, device, file) || maps(thread, device, file);
-      };
-      if (!folder || std::ranges::none_of(paths_in(path + "/task"), holds)) continue;
-      log_warning("killing process ", process, " of uid ", uid,
-                  ", who has been revoked: it shares the pages of inode ", uint64_t(file),
-                  " with another user");
-      kill_process(process, folder);
-      has_found = killed.insert(process).second;
-    }
-  }
-}
-
 bool is_open_to_admitted_user(MountState& mount, Ino file) {
   return std::ranges::any_of(mount.all_users(), [&](MountState* user) {
     return !user->is_revoked() && user->handles.open_inode(file);
@@ -155,13 +82,56 @@ void RevokedUsers::wake() {
   woken_.notify_all();
 }
 
-void RevokedUsers::sweep(MountState& first) {
+void RevokedUsers::sweep_now(MountState& first) {
+  const std::lock_guard sweeping(sweeping_);
   for (MountState* user : first.all_users()) {
     if (!user->is_revoked()) continue;
+    end_listeners(*user);
     for (const auto& open : user->handles.open_inodes()) {
       if (is_open_to_admitted_user(first, open->ino())) end_holders(*user, open->ino());
     }
   }
+}
+
+Status RevokedUsers::admit_listener(Request& request, mode_t type) {
+  const std::optional<SystemCall> call =
+      request.walk().call() ? request.walk().call() : Caller(request.thread).system_call(true);
+  const bool is_channel = S_ISFIFO(type) || S_ISSOCK(type);
+  if (call && !call->watches && (!is_channel || call->only_looks())) return {};
+  // Under the lock, a sweep either finds this thread or has been preceded by the revocation.
+  const std::lock_guard lock(mutex_);
+  if (request.mount.is_revoked()) return Error{EIO};
+  Listeners& listeners = listeners_[&request.mount];
+  listeners.latest_calls[request.thread] = {call, call || is_channel};
+  if (listeners.latest_calls.size() < listeners.sweep_at) return {};
+  std::erase_if(listeners.latest_calls, [](const auto& one) { return ::kill(one.first, 0) != 0; });
+  listeners.sweep_at = 2 * listeners.latest_calls.size() + 64;
+  return {};
+}
+
+void RevokedUsers::end_listeners(MountState& user) {
+  // Root can see all that happens on the host anyway, and systemd watches directories.
+  if (user.local_uid == 0) return;
+  std::unique_lock lock(mutex_);
+  const bool has_listened = listeners_.contains(&user);
+  const Listeners listeners = has_listened ? std::exchange(listeners_[&user], {}) : Listeners();
+  lock.unlock();
+  // The kernel adds a watch after its check, and the open of a FIFO waits for its other end.
+  std::set<std::string> beginners;
+  for (const auto& [thread, latest] : listeners.latest_calls) {
+    const bool has_had_turn = await_turn_of(thread, [&] { return user.self_access.has_ended(); });
+    if (latest.may_wait && (!has_had_turn || Caller(thread).system_call() == latest.call))
+      beginners.insert(std::to_string(thread));
+  }
+  ListenerSearch search(user.self_access.device(), has_listened);
+  const auto listens = [&](const std::string& thread) {
+    return beginners.contains(thread.substr(thread.rfind('/') + 1)) || search.is_listener(thread);
+  };
+  kill_holders(user.local_uid, listens, "it may have a watch, a FIFO or a socket on the share");
+}
+
+void RevokedUsers::sweep(MountState& first) {
+  sweep_now(first);
   std::unique_lock lock(mutex_);
   const std::set<Ino> files(tainted_.begin(), tainted_.end());
   lock.unlock();
@@ -172,7 +142,11 @@ void RevokedUsers::end_holders(MountState& user, Ino file) {
   auto handles = mappable_handles(user, file);
   std::erase_if(handles, [](const auto& handle) { return handle->is_disowned.load(); });
   if (handles.empty()) return;
-  kill_holders(user.local_uid, user.self_access.device(), file);
+  const dev_t device = user.self_access.device();
+  kill_holders(
+      user.local_uid,
+      [&](const std::string& thread) { return can_use_pages(thread, device, file); },
+      concat("it shares the pages of inode ", uint64_t(file), " with another user"));
   last_kill_ = Clock::now();
   // Until the handles are disowned, admit_pages() finds them by itself.
   if (std::ranges::any_of(handles, can_store)) {

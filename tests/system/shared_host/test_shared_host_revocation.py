@@ -1,4 +1,5 @@
 """P92 on a shared host, whose users have a file's pages in common."""
+import os
 import select
 import signal
 from pathlib import Path
@@ -130,16 +131,44 @@ def test_nobody_reads_a_revoked_users_store_while_the_host_has_yet_to_hear(lab, 
     assert seen == "b'public'"
 
 
-@pytest.mark.known_bug("revoke2")
-@pytest.mark.parametrize("hold, use", [
-    ("watch('.')", "os.mkdir('secret')"),
-    ("os.open('pipe', os.O_RDWR | os.O_NONBLOCK)", "os.write(os.open('pipe', os.O_WRONLY), b'secret')"),
-], ids=["watch", "fifo"])
-def test_a_revoked_user_hears_nothing_more_through_a_watch_or_a_fifo(lab, centre, host, hold, use):
+LISTENS = {
+    "watch": "watch('.')",
+    "watch on a file": "watch('notes')",
+    "fifo": "os.open('pipe', os.O_RDWR | os.O_NONBLOCK)",
+    "listening socket": "listen('eves')",
+    "connection": "(ear := socket.socket(socket.AF_UNIX)).connect('door')",
+    "watch in a socket's queue": "socket.send_fds((pair := socket.socketpair())[0], [b'.'], [ear := watch('.')]), os.close(ear)"}
+SPARED = ["watch('/')", "listen('\\0eve%d' % os.getpid())", "os.pipe()", "os.stat('pipe')", "os.close(watch('.'))"]
+
+
+@pytest.fixture
+def listener():
+    """A uid that no other test has. The daemon kills all its processes that may hide a watch, whichever lab they are of."""
+    return 100_000 + os.getpid()
+
+
+def test_a_revoked_users_processes_that_could_hear_others_through_the_kernel_are_killed(lab, centre, host, listener):
     centre.plain("mkfifo -m 666 pipe")
-    alice, eve = session(host, ALICE), session(host, EVE)
-    eve(f"(ear := {hold})")
-    revoke_eve(lab)
-    assert "Input/output error" in Login(host, EVE).plain("cat other", status=None).errors  # the host has heard
-    alice(use)
-    assert is_killed(eve) or "secret" not in eve("os.read(ear, 9999)")
+    alice = session(host, ALICE)
+    alice("os.umask(0), (door := listen('door')), (ear := watch('.'))")
+    listeners = {name: session(host, listener) for name in LISTENS}
+    spared = [session(host, listener) for _ in SPARED]
+    for user, use in zip([*listeners.values(), *spared], [*LISTENS.values(), *SPARED]):
+        assert not user(f"(kept := ({use}))").startswith("E"), use
+    ahead(f"user revoke {lab.folder} uid:{listener}")
+    eventually(lambda: [name for name, user in listeners.items() if not is_killed(user)] == [])
+    assert spared[0]("watch('.')") == "EIO"
+    assert [user("1 + 1") for user in spared] == ["2"] * len(spared)
+    assert "secret" in alice("os.mkdir('secret'), os.read(ear, 9999)")
+
+
+def test_a_revoked_user_who_is_waiting_to_open_a_fifo_is_killed(lab, centre, host, listener):
+    """She has no descriptor yet, and would get one with no further request."""
+    centre.plain("mkfifo -m 666 pipe")
+    eve = session(host, listener)
+    eve("os.stat('pipe')")
+    eve.program.tell("open('pipe').read()\n")
+    waits_in = Path(f"/proc/{eve.program.process.pid}/wchan")
+    eventually(lambda: waits_in.read_text() in ("wait_for_partner", "fifo_open", "pipe_wait"))
+    ahead(f"user revoke {lab.folder} uid:{listener}")
+    eventually(lambda: is_killed(eve))
