@@ -23,7 +23,7 @@ set(client_folders
     server/cluster/peers
     client/cache client/office client client/fuse
     run/state run/runtime run/supervisor
-    tools/transfer tools/admin tools/cli)
+    tools/transfer tools/control tools/backup tools/cli tools/admin)
 set(other_folders
     server/log server/store server server/cluster/etcd server/cluster server/volumes
     tools/lab)

@@ -30,7 +30,7 @@ sleeps. No answer counts as the old kind, which is safe on both. Mappings of dir
 
 ## Jobs
 
-[`MappedFiles`](../src/client/daemon/mapped_files.h) lists such files in a filter in shared memory, and a job reads and writes those through the mount. That replaces asking at
+[`MappedFiles`](../src/client/mount_state/mapped_files.h) lists such files in a filter in shared memory, and a job reads and writes those through the mount. That replaces asking at
 each `open`, which was limited to plain programs and to 128 files.
 
 - **When a file is listed.** Listing every file that is open both ways once made ten appends take 6.6 s for 0.45. So where such a handle is direct, the file is listed only at the first READ that fills a

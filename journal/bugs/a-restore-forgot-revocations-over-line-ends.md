@@ -7,7 +7,7 @@ Found by: a tester of the operator's tools
 copy of the cluster's folder, from before a group was added and removed. The restore exits with 0 and no warning, and the removed server's
 certificate, which is root on the share, is admitted again. From reading, `restore --volume` drops the backup's revoked users likewise.
 
-**Cause.** Read; the line ends alone decide the outcome. `authority_fingerprint` in `src/tools/admin/cluster_folder.cc` hashes the bytes of
+**Cause.** Read; the line ends alone decide the outcome. `authority_fingerprint` in `src/tools/control/cluster_folder.cc` hashes the bytes of
 `servers-ca.pem`, so `revocations_to_repeat` takes the backup for another authority's. `start_client` in `src/client/fuse/shared_host.cc` also
 compares that file's bytes, so it should ignore such renewed credentials.
 

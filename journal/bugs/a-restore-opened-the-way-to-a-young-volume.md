@@ -7,7 +7,7 @@ Found by: a tester of the operator's tools
 backup's credentials saved the root volume from that snapshot, and the new one as it was. After the restore `teams` had mode 755, and any user read
 files that they could never reach before.
 
-**Cause.** `Restorer::name_for` in `src/tools/admin/restorer.cc` takes the snapshot's folder with its older rights. The newer ones, which the backup
+**Cause.** `Restorer::name_for` in `src/tools/backup/restorer.cc` takes the snapshot's folder with its older rights. The newer ones, which the backup
 has in `BackupVolume::above`, are used only for a folder that the snapshot lacks. By the code, the same goes for new files of an older volume that is
 read at a later moment than the one above it.
 

@@ -6,7 +6,7 @@ Found by: a tester of the operator's tools
 **How it showed.** A file that had been made with `fallocate`, or filled with zeros, came back as a hole: `du` showed 1 KiB for 20 MiB. So it escaped
 the quota, and once the quota was used up, overwriting it gave `EDQUOT`, while overwriting its original worked.
 
-**Cause.** `Restorer::write_content` in `src/tools/admin/restorer.cc` writes only the blocks that are not all zeros, and then resizes. It does not ask
+**Cause.** `Restorer::write_content` in `src/tools/backup/restorer.cc` writes only the blocks that are not all zeros, and then resizes. It does not ask
 whether the original was sparse. By the code, an import does the same.
 
 **Fix.** A file that had no holes is lengthened by writes of no bytes, as `fallocate` does. These take no place in the count by which a restore

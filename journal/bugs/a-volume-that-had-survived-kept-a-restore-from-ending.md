@@ -7,7 +7,7 @@ Found by: a tester of the operator's tools
 survived. Each restore exited with 1, and advised moving away what is in that volume, which is newer than the backup. Its marker stayed, so every
 backup refused the share as half restored, though all was there. Removing the marker by hand ends that, which the message calls giving the restore up.
 
-**Cause.** `ShareRestore::run` in `src/tools/admin/restore.cc` cannot tell a survivor from a place that users have filled, passes it over, and so
+**Cause.** `ShareRestore::run` in `src/tools/backup/restore.cc` cannot tell a survivor from a place that users have filled, passes it over, and so
 never comes to `remove_marker`. By the code, a lost volume inside the survivor is passed over too.
 
 **Fix.** A volume that the restore has not begun, which has the backup's number, and whose root is the backup's own and no older,

@@ -12,7 +12,7 @@ namespace ahead::inline fs {
 // `open_on_mount`: it runs there, or is open for reading and writing, so a job must ask the kernel
 // about ETXTBSY.
 // `written`: a job has unsaved writes to it that no checkpoint can take back, so that the daemon
-// must wait for them rather than refuse them. See client/daemon/mapped_files.h.
+// must wait for them rather than refuse them. See client/mount_state/mapped_files.h.
 // `leased`: a job of 0.3.0, which may outlast an upgrade, keeps stores to it in memory of its own.
 // It saves them and lets go once it sees `open_on_mount`.
 enum class AdvisoryLock : uint8_t { open_on_mount, written, leased };

@@ -11,12 +11,14 @@
 
 #include "base/fd.h"
 #include "client/daemon/config.h"
-#include "client/daemon/earlier_writes.h"
 #include "client/daemon/held_locks.h"
 #include "client/daemon/job_deadlines.h"
 #include "client/daemon/saved_changes.h"
 #include "client/daemon/temp_recovery.h"
 #include "client/daemon/vacated_names.h"
+#include "client/mount_state/earlier_writes.h"
+#include "client/mount_state/lossy_files.h"
+#include "client/mount_state/mapped_files.h"
 #include "fs/guess.h"
 #include "fs/mutation.h"
 #include "wire/local/cache_view.h"
@@ -94,12 +96,7 @@ class Client {
                                                std::function<bool(StreamId)> is_used) = 0;
   // While the result lasts, the file is one of the LossyFiles.
   virtual std::shared_ptr<void> note_lossy_file(Ino file) = 0;
-  // A job's change for which this holds is left to the mount. It is called on the client's own
-  // thread, and must not wait.
-  using ConcernsLoss = std::function<bool(const Mutation&, const CacheView&)>;
   virtual void heed_untold_losses(ConcernsLoss concerns_loss) = 0;
-  // Has the stores to a file's mappings saved, and holds its argument until then. It must not wait.
-  using SaveStores = std::function<void(std::shared_ptr<void>)>;
   // While the result lasts, the file is one of the MappedFiles, and jobs can see that.
   virtual std::shared_ptr<void> note_mapped_file(Ino file, SaveStores save_stores) = 0;
   // Comes after that, until it gives true. No job's write can then go round the file's pages.

@@ -9,7 +9,6 @@
 #include "client/daemon/block_origins.h"
 #include "client/daemon/closed_files.h"
 #include "client/daemon/config.h"
-#include "client/daemon/earlier_writes.h"
 #include "client/daemon/group_history.h"
 #include "client/daemon/held_locks.h"
 #include "client/daemon/job_deadlines.h"
@@ -20,6 +19,7 @@
 #include "client/fetch/block_writer.h"
 #include "client/fetch/demand_fetcher.h"
 #include "client/fetch/office_route.h"
+#include "client/mount_state/earlier_writes.h"
 
 namespace ahead::client {
 

@@ -13,6 +13,7 @@
 #include "base/fd.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/proc.h"
 
 namespace ahead::client {
 namespace {
@@ -120,36 +121,12 @@ bool add_open_files_of_all(OpenFiles& files, const std::function<bool(pid_t)>& i
   return false;
 }
 
-// What /proc shows of any thread.
-struct Origin {
-  char state = 'X';
-  pid_t session = 0;
-  uint64_t started = 0;  // in clock ticks
-};
+ProcStat origin_of(pid_t thread) { return ProcStat::read(thread).value_or(ProcStat{}); }
 
-Origin origin_of(pid_t thread) {
-  const Result<std::string> line = read_file(concat("/proc/", thread, "/stat"));
-  const size_t name_end = line ? line->rfind(')') : std::string::npos;
-  Origin origin;
-  if (name_end != std::string::npos) {
-    std::sscanf(
-        &(*line)[name_end],
-        ") %c %*d %*d %d %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %" SCNu64,
-        &origin.state, &origin.session, &origin.started);
-  }
-  return origin;
+bool is_ours(pid_t process) {
+  const auto status = ProcStatus::read(process);
+  return status && status->number("Uid") == ::getuid();
 }
-
-// The first number after that label in /proc/PID/status.
-std::optional<uint32_t> status_number(pid_t thread, std::string_view label) {
-  const Result<std::string> status = read_file(concat("/proc/", thread, "/status"));
-  const size_t at = status ? status->find(label) : std::string::npos;
-  if (at == std::string::npos) return std::nullopt;
-  return std::strtoul(&(*status)[at + label.size()], nullptr, 10);
-}
-
-// Not by `stat`, which waits for an execve, and so perhaps for the very request that is asking.
-pid_t parent_of(pid_t process) { return pid_t(status_number(process, "\nPPid:").value_or(0)); }
 
 // The kernel lists a FUSE mount here for as long as anything is open on it, even once unmounted.
 bool may_be_in_use(dev_t device) {
@@ -170,7 +147,7 @@ std::vector<pid_t> all_processes() {
   return processes;
 }
 
-pid_t process_of(pid_t thread) { return pid_t(status_number(thread, "\nTgid:").value_or(thread)); }
+pid_t process_of(pid_t thread) { return pid_t(status_number_of(thread, "Tgid")) ?: thread; }
 
 Lineage process_and_ancestors(pid_t thread) {
   Lineage lineage;
@@ -179,7 +156,7 @@ Lineage process_and_ancestors(pid_t thread) {
 }
 
 std::optional<uint64_t> start_of_living(pid_t process) {
-  const Origin origin = origin_of(process);
+  const ProcStat origin = origin_of(process);
   return origin.state == 'X' || origin.state == 'Z' ? std::nullopt : std::optional(origin.started);
 }
 
@@ -254,11 +231,10 @@ bool HeldLocks::Lost::is_new(const std::string& path) const {
 
 bool HeldLocks::may_hide(pid_t process, LostFile file, const Lost& lost) const {
   if (lost.oldest_taker == UINT64_MAX || !may_be_in_use(file.device)) return false;
-  const Origin origin = origin_of(process);
+  const ProcStat origin = origin_of(process);
   OpenFiles open;
   return origin.state != 'X' && origin.state != 'Z' && origin.started >= lost.oldest_taker &&
-         origin.started <= started_ && status_number(process, "\nUid:") == ::getuid() &&
-         !add_open_files(process, open);
+         origin.started <= started_ && is_ours(process) && !add_open_files(process, open);
 }
 
 // It goes no further than the session, or sshd would fence every login since the lock was taken.

@@ -7,10 +7,11 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "base/proc.h"
 #include "base/program.h"
 #include "client/daemon/job_messages.h"
-#include "client/daemon/mount_waits.h"
 #include "client/daemon/spoiled_steps.h"
+#include "client/mount_state/mount_waits.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
@@ -48,16 +49,12 @@ bool reads_tree_in(const Request::Question& question, VolumeId volume) {
 std::vector<Ancestor> lineage_of(pid_t thread) {
   std::vector<Ancestor> lineage;
   for (pid_t at = thread; at > 0;) {
-    const Result<std::string> status = read_file(concat("/proc/", at, "/status"));
+    const auto status = ProcStatus::read(at);
     if (!status) break;
-    const auto last_number_of = [&](const char* key) -> pid_t {
-      const size_t line = status->find(key);
-      if (line == std::string::npos) return 0;
-      return std::stoi(status->substr(status->rfind('\t', status->find('\n', line + 1))));
-    };
-    const pid_t pid = last_number_of("\nTgid:");
-    lineage.push_back({pid, last_number_of("\nNStgid:") ?: pid});
-    at = last_number_of("\nPPid:");
+    const auto pid = pid_t(status->number("Tgid"));
+    const std::vector<uint64_t> nested = status->numbers("NStgid");
+    lineage.push_back({pid, nested.empty() || nested.back() == 0 ? pid : pid_t(nested.back())});
+    at = pid_t(status->number("PPid"));
   }
   return lineage;
 }

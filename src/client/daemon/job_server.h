@@ -12,11 +12,11 @@
 #include "base/clock.h"
 #include "client/daemon/engine.h"
 #include "client/daemon/job_notes.h"
-#include "client/daemon/lossy_files.h"
-#include "client/daemon/mapped_files.h"
 #include "client/daemon/temp_recovery.h"
 #include "client/daemon/vacated_names.h"
 #include "client/fetch/warmer.h"
+#include "client/mount_state/lossy_files.h"
+#include "client/mount_state/mapped_files.h"
 #include "wire/net/plain_socket.h"
 
 namespace ahead::client {

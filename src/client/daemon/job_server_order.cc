@@ -164,7 +164,10 @@ bool JobServer::awaits_turn_for_long_write(const Job& job, const UnsentBatch& un
 // rolled back alone, and then waits by itself.
 std::vector<uint32_t> JobServer::spoil_what_is_out_of_order(const Job& job, UnsentBatch& unsent) {
   const CacheView cache = engine_.cache().view();
-  const auto names_lossy_file = lossy_files_.test_for(job.status.pid, cache, engine_.held_locks());
+  const auto is_open_in_job = [&](Ino file) {
+    return engine_.held_locks().is_open_in_family(job.status.pid, file);
+  };
+  const auto names_lossy_file = lossy_files_.test_for(is_open_in_job, cache);
   const bool has_not_waited = may_hold_up_mount(job);
   const auto is_too_early = [&](const Step& step) {
     const auto* change = std::get_if<Mutation>(&step);

@@ -8,6 +8,7 @@
 
 #include "base/fd.h"
 #include "base/log.h"
+#include "base/proc.h"
 #include "wire/trust/host_policy.h"
 #include "wire/trust/identity.h"
 
@@ -38,13 +39,10 @@ Result<LocalUser> LocalUser::of_peer(int socket) {
 }
 
 LocalUser LocalUser::of_thread(uid_t uid, gid_t gid, pid_t thread) {
-  constexpr std::string_view kLabel = "\nGroups:";
+  const auto status = ProcStatus::read(thread);
+  if (!status) return {uid};
   LocalUser user{uid, {gid}};
-  const Result<std::string> status = read_file(concat("/proc/", thread, "/status"));
-  const size_t line = status ? status->find(kLabel) : std::string::npos;
-  if (line == std::string::npos) return {uid};
-  std::istringstream words(status->substr(line + kLabel.size()));
-  for (gid_t group = 0; words >> group;) user.groups.push_back(group);
+  for (const uint64_t group : status->numbers("Groups")) user.groups.push_back(gid_t(group));
   return user;
 }
 

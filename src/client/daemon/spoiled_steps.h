@@ -5,7 +5,6 @@
 #include <functional>
 #include <vector>
 
-#include "wire/local/cache_view.h"
 #include "wire/protocol/messages.h"
 #include "wire/protocol/steps.h"
 
@@ -15,8 +14,5 @@ namespace ahead::client {
 std::vector<uint32_t> spoil(Batch& batch, const std::function<bool(const Step&)>& is_bad);
 // Gives those that are changes the error on which a job makes its call again, through the mount.
 void send_to_mount(Verdict& verdict, const std::vector<uint32_t>& spoiled);
-
-// Whether it is a link or a rename that may give the file a new path.
-bool may_give_path(const Mutation& mutation, Ino file, const CacheView& cache);
 
 }  // namespace ahead::client

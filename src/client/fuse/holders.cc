@@ -19,6 +19,7 @@
 
 #include "base/durable.h"
 #include "base/log.h"
+#include "base/proc.h"
 #include "client/daemon/held_locks.h"
 #include "client/fuse/system_call.h"
 
@@ -26,13 +27,9 @@ namespace ahead::client::mount {
 namespace {
 
 bool has_uid(const std::string& thread, uid_t uid) {
-  const Result<std::string> status = read_file(thread + "/status");
-  const size_t at = status ? status->find("\nUid:") : std::string::npos;
-  std::array<uid_t, 4> uids{};  // real, effective, saved, and for files
-  return at != std::string::npos &&
-         std::sscanf(&(*status)[at], "\nUid: %u %u %u %u", &uids[0], &uids[1], &uids[2],
-                     &uids[3]) == 4 &&
-         std::ranges::count(uids, uid) > 0;
+  const auto status = ProcStatus::read(thread);
+  // Real, effective, saved, and for files.
+  return status && std::ranges::count(status->numbers("Uid"), uid) > 0;
 }
 
 bool maps(const std::string& thread, dev_t device, Ino file) {

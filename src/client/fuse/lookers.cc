@@ -6,6 +6,7 @@
 
 #include "base/durable.h"
 #include "base/log.h"
+#include "base/proc.h"
 #include "client/fuse/self_access.h"
 #include "client/fuse/system_call.h"
 
@@ -15,25 +16,26 @@ namespace {
 bool has(std::string_view text, std::string_view part) { return text.find(part) != text.npos; }
 
 bool is_running(pid_t thread) {
-  const Result<std::string> status = read_file(concat("/proc/", thread, "/status"));
-  return status && status->find("\nState:\tR") != std::string::npos;
+  const auto status = ProcStatus::read(thread);
+  return status && status->state() == 'R';
 }
 
 // Returns false at once if the thread has ended, or is asleep for anything but a page. While none
 // of this file's is busy, it soon gives up: the page may be another file system's, which hangs.
 bool await_its_page(pid_t thread, const std::atomic<int>& busy_pages, fuse_session* session) {
   constexpr int kMostBlindLooks = 200;
-  std::optional<std::string> first_count;
+  std::optional<std::pair<uint64_t, uint64_t>> first_count;
   for (int blind_looks = 0; blind_looks < kMostBlindLooks && !fuse_session_exited(session);
        std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
     const Result<std::string> place = read_file(concat("/proc/", thread, "/wchan"));
-    const Result<std::string> status = read_file(concat("/proc/", thread, "/status"));
+    const auto status = ProcStatus::read(thread);
     if (!place || !status) return false;
-    if (has(*status, "\nState:\tR")) return true;
-    const size_t count = status->find("\nvoluntary_ctxt_switches:");
-    if (count == std::string::npos || !has(*status, "\nState:\tD")) return false;
-    if (!first_count) first_count = status->substr(count);
-    if (status->substr(count) != *first_count) return true;
+    if (status->state() == 'R') return true;
+    if (status->state() != 'D') return false;
+    const std::pair count(status->number("voluntary_ctxt_switches"),
+                          status->number("nonvoluntary_ctxt_switches"));
+    if (!first_count) first_count = count;
+    if (count != *first_count) return true;
     // The place is "0" until the scheduler has taken a sleeper off its queue.
     if (*place != "0" && !has(*place, "folio") && !has(*place, "_page")) return false;
     if (*place == "0" || busy_pages == 0) blind_looks++;

@@ -124,7 +124,7 @@ bool PageKeeper::are_jobs_kept_to_pages(Ino file) {
 
 // A job has one batch waiting at a time, so there is at most a thread for each job and mapped file.
 // Stores that are lost make the file one of the LossyFiles, which the batch then meets.
-Client::SaveStores PageKeeper::saver_of(Ino file) {
+SaveStores PageKeeper::saver_of(Ino file) {
   const auto save = [self = self_, file](std::shared_ptr<void> saving) {
     const std::shared_lock lock(self->in_use);
     if (self->keeper) std::ignore = self->keeper->write_back(file);

@@ -68,7 +68,7 @@ class PageKeeper {
   std::shared_ptr<Grip> find(Ino file);
   Status write_back(Ino file, const Result<int>& descriptor);
   Status await_page_writes(Ino file);
-  Client::SaveStores saver_of(Ino file);
+  SaveStores saver_of(Ino file);
   void keep_writing_back();
 
   // For threads that may outlast the keeper.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/proc.h"
 #include "client/fuse/nodes.h"
 
 namespace ahead::client::mount {
@@ -44,11 +45,7 @@ Kind kind_of(uint32_t opcode) {
 
 std::string program_of(pid_t thread) {
   // An IDE's threads have names of their own.
-  const Result<std::string> status = read_file(concat("/proc/", thread, "/status"));
-  constexpr std::string_view kLabel = "\nTgid:";
-  const size_t at = status ? status->find(kLabel) : std::string::npos;
-  if (at == std::string::npos) return "(ended)";
-  const auto name = read_file(concat("/proc/", std::atoi(&(*status)[at + kLabel.size()]), "/comm"));
+  const auto name = read_file(concat("/proc/", status_number_of(thread, "Tgid"), "/comm"));
   return name ? name->substr(0, name->size() - 1) : "(ended)";
 }
 

@@ -7,8 +7,8 @@
 #include <span>
 #include <tuple>
 
-#include "client/daemon/mount_waits.h"
 #include "client/fuse/request_queue.h"
+#include "client/mount_state/mount_waits.h"
 
 namespace ahead::client::mount {
 

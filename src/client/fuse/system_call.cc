@@ -19,6 +19,7 @@
 #include "base/durable.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/proc.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -189,15 +190,6 @@ bool used_syscall_instruction(pid_t thread, const std::string& registers) {
 
 constexpr uint64_t bit(int signal) { return uint64_t{1} << (signal - 1); }
 
-uint64_t number_after(const std::string& status, const char* key, int base) {
-  const size_t at = status.find(key);
-  return at == std::string::npos ? 0 : strtoull(&status[at + strlen(key)], nullptr, base);
-}
-
-uint64_t signal_set(const std::string& status, const char* key) {
-  return number_after(status, key, 16);
-}
-
 // A thread seems to run while its virtual machine has lost the processor, but gets no ticks of the
 // clock. Those are shown only for its whole process.
 struct Progress {
@@ -205,14 +197,14 @@ struct Progress {
   std::chrono::nanoseconds run{}, ticks{}, ticks_in_program{};
 };
 
-Progress progress_in(const std::string& status, const std::string& schedstat) {
+Progress progress_in(const ProcStatus& status, const std::string& schedstat) {
   constexpr clockid_t kAll = 0, kInProgram = 1;  // the kernel's CPUCLOCK_PROF and CPUCLOCK_VIRT
-  const auto ticks = [process = uint32_t(number_after(status, "\nTgid:", 10))](clockid_t kind) {
+  const auto ticks = [process = uint32_t(status.number("Tgid"))](clockid_t kind) {
     timespec time{};
     clock_gettime(static_cast<clockid_t>(~process << 3) | kind, &time);
     return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
   };
-  return {number_after(status, "\nvoluntary_ctxt_switches:", 10),
+  return {status.number("voluntary_ctxt_switches"),
           std::chrono::nanoseconds(std::strtoll(schedstat.c_str(), nullptr, 10)), ticks(kAll),
           ticks(kInProgram)};
 }
@@ -514,16 +506,16 @@ bool locks_under_write_lease(pid_t thread, uint64_t inode) {
 }
 
 uint64_t pending_signals(pid_t thread) {
-  const auto status = read_file("/proc/" + std::to_string(thread) + "/status");
+  const auto status = ProcStatus::read(thread);
   if (!status) return 0;
-  const uint64_t pending = (signal_set(*status, "SigPnd:") | signal_set(*status, "ShdPnd:")) &
-                           ~signal_set(*status, "SigBlk:");
+  const uint64_t pending =
+      (status->signals("SigPnd") | status->signals("ShdPnd")) & ~status->signals("SigBlk");
   // The kernel turns a fatal signal into SIGKILL, but not if it dumps core, and has taken that
   // away by the time that the process closes its files. A debugger may swallow any.
-  uint64_t harmless = signal_set(*status, "SigCgt:") | signal_set(*status, "SigIgn:");
+  uint64_t harmless = status->signals("SigCgt") | status->signals("SigIgn");
   for (const int signal : {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH})
     harmless |= bit(signal);
-  const bool is_traced = status->find("\nTracerPid:\t0\n") == std::string::npos;
+  const bool is_traced = status->number("TracerPid") != 0;
   return (pending & ~harmless) && !is_traced ? pending | bit(SIGKILL) : pending;
 }
 
@@ -540,9 +532,9 @@ bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up, bool* is
   for (auto pause = 50us; !gives_up(); pause = std::min(2 * pause, 2000us)) {
     const auto times = read_file(folder + "/schedstat");
     // Not `stat`, which waits for an execve, and so perhaps for the mount.
-    const auto status = read_file(folder + "/status");
+    const auto status = ProcStatus::read(folder);
     if (!status) return ::kill(thread, 0) != 0 && errno == ESRCH;
-    if (status->find("\nState:\tR") == std::string::npos) return true;
+    if (status->state() != 'R') return true;
     if (!times || times->starts_with("0 0 0")) return false;
     const Progress now = progress_in(*status, *times);
     if (!first) first = now;

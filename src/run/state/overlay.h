@@ -136,7 +136,7 @@ class Overlay {
   // A file that some process has mapped through the mount is read and written through it by all.
   // Needs no lock, and may say yes without cause.
   bool is_mapped(Ino ino) const;
-  // That, or a program outside the job may have mapped it: see client/daemon/mapped_files.h.
+  // That, or a program outside the job may have mapped it: see client/mount_state/mapped_files.h.
   bool is_paged(Ino ino) const;
   // Before a write that no checkpoint can take back, and Node::is_announced is to be set after it.
   // False if the file may be paged by then, so that the write may be refused.

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/proc.h"
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/threads.h"
@@ -30,10 +31,10 @@ bool was_ended_by_signal(const Process& process) REQUIRES_JOB_LOCK {
   return WIFSIGNALED(process.status) || (process.checkpoint && process.checkpoint->signals_due);
 }
 
-// Its status is the last field, from the moment that the kernel begins to end it.
+// /proc shows its status from the moment that the kernel begins to end it.
 bool is_dying_of_signal(pid_t pid) {
-  const Result<std::string> status = read_file(folder_of(pid) + "/stat");
-  return status && WIFSIGNALED(std::atoi(status->c_str() + (status->rfind(' ') + 1)));
+  const auto stat = ProcStat::read(pid);
+  return stat && WIFSIGNALED(stat->exit_code);
 }
 
 // Whoever kills a script's group watches the script, and not the commands that it was waiting for.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/fd.h"
+#include "base/proc.h"
 
 namespace ahead::run {
 
@@ -10,8 +11,8 @@ namespace ahead::run {
 void await_signals_to_group() { ::setpgid(0, ::getpgrp()); }
 
 bool is_stopped(pid_t pid) {
-  const auto status = read_file("/proc/" + std::to_string(pid) + "/stat");
-  return status && status->substr(status->rfind(')') + 1).starts_with(" T");
+  const auto stat = ProcStat::read(pid);
+  return stat && stat->state == 'T';
 }
 
 bool is_still_stopped(pid_t pid) {

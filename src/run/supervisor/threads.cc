@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/fd.h"
+#include "base/proc.h"
 
 namespace ahead::run {
 namespace {
@@ -25,12 +26,8 @@ std::vector<pid_t> threads_of(pid_t pid) {
 }
 
 bool is_exiting(const std::string& folder) {
-  constexpr unsigned kExitingFlag = 4;  // PF_EXITING
-  const Result<std::string> status = read_file(folder + "/stat");
-  unsigned flags = 0;
-  if (status && !status->empty())
-    std::sscanf(status->c_str() + status->rfind(')'), ") %*c %*d %*d %*d %*d %*d %u", &flags);
-  return flags & kExitingFlag;
+  const auto stat = ProcStat::read(folder);
+  return stat && stat->is_exiting;
 }
 
 bool are_all_threads_exiting(pid_t pid) {

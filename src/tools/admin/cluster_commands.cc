@@ -15,12 +15,12 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "server/cluster/peers/config.h"
-#include "tools/admin/cluster_folder.h"
 #include "tools/admin/commands.h"
-#include "tools/admin/roster.h"
-#include "tools/admin/survey.h"
-#include "tools/admin/undone_deletions.h"
-#include "tools/admin/volumes.h"
+#include "tools/control/cluster_folder.h"
+#include "tools/control/roster.h"
+#include "tools/control/survey.h"
+#include "tools/control/undone_deletions.h"
+#include "tools/control/volumes.h"
 #include "wire/trust/authority.h"
 
 namespace ahead::tools {

@@ -1,23 +1,14 @@
 // `ahead` never hands these to ahead-admin. They are listed for the help, manual and completion.
-#include "base/units.h"
 #include "client/daemon/config.h"
 #include "tools/admin/commands.h"
+#include "tools/cli/job_options.h"
 
 namespace ahead::tools {
 
 std::vector<Command> delegated_commands() {
-  const std::vector<Parameter> job = {
-      {"--wait", "Turn speculation off: every call waits for the server"},
-      {"--relay-output", "Let output lag behind the share, so that printing costs no round trips"},
-      {"--max-undo SIZE", "Cap the job's unconfirmed state", format_size(kDefaultMaxUndo)},
-      {"--patience TIME", "End the job once it has waited so long for the servers or the daemon"},
-      {"--private FOLDER...",
-       "Declare that only jobs use this local folder, such as a tool's cache"},
-      {"--stats FILE", "Write the job's figures as JSON when it ends"},
-      {"--explain", "End by saying where the time went, and what caused each rollback"},
-      {"--trace FILE", "Write a timeline that Perfetto opens"},
-      {"--chaos PERCENT", "For tests: fail this share of guesses on purpose"},
-  };
+  std::vector<Parameter> job;
+  for (const JobOption& option : job_options())
+    job.push_back({std::string(option.usage), std::string(option.help), option.preset});
   std::vector<Parameter> run = job;
   run.push_back({"COMMAND...", "The program and its arguments, after --"});
   auto shell = job;

@@ -8,8 +8,8 @@
 
 #include "base/log.h"
 #include "base/units.h"
-#include "tools/admin/cluster_folder.h"
 #include "tools/admin/commands.h"
+#include "tools/control/cluster_folder.h"
 #include "tools/transfer/conveyor.h"
 #include "tools/transfer/progress.h"
 

@@ -4,7 +4,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "tools/admin/commands.h"
-#include "tools/admin/volumes.h"
+#include "tools/control/volumes.h"
 
 namespace ahead::tools {
 namespace {

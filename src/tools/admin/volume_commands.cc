@@ -7,10 +7,10 @@
 #include "base/log.h"
 #include "fs/snapshot.h"
 #include "tools/admin/commands.h"
-#include "tools/admin/restore.h"
-#include "tools/admin/undone_deletions.h"
-#include "tools/admin/volume_names.h"
-#include "tools/admin/volume_root.h"
+#include "tools/backup/restore.h"
+#include "tools/control/undone_deletions.h"
+#include "tools/control/volume_names.h"
+#include "tools/control/volume_root.h"
 
 namespace ahead::tools {
 namespace {

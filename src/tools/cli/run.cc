@@ -1,75 +1,42 @@
 #include "tools/cli/run.h"
 
-#include <charconv>
+#include <algorithm>
 #include <cstdio>
 #include <filesystem>
 #include <map>
 
 #include "base/program.h"
-#include "base/units.h"
 #include "run/supervisor/start/front.h"
 #include "run/supervisor/start/launch.h"
+#include "tools/cli/job_options.h"
 
 namespace ahead::tools {
 using namespace run;
 namespace {
 
-Status set_option(std::string_view name, std::string_view value, JobOptions& options) {
-  if (name == "--stats" || name == "--trace") {
-    std::error_code ignored;
-    (name == "--stats" ? options.stats_file : options.trace_file) =
-        std::filesystem::absolute(value, ignored);
-  } else if (name == "--private") {
-    options.private_folders.emplace_back(value);
-  } else if (name == "--patience") {
-    const auto time = parse_duration(value);
-    if (!time || time->count() <= 0) return Error{EINVAL, "--patience takes a time, such as 90s"};
-    options.patience_nanoseconds = time->count();
-  } else if (name == "--max-undo") {
-    const auto size = parse_size(value);
-    if (!size) return Error{EINVAL, "--max-undo: " + size.error().message};
-    if (*size < kLeastMaxUndo)
-      return Error{EINVAL, "--max-undo must be at least " + format_size(kLeastMaxUndo)};
-    options.max_undo = *size;
-  } else {
-    double percent = -1;
-    const auto [end, error] = std::from_chars(value.begin(), value.end(), percent);
-    if (end != value.end() || !(percent >= 0 && percent < 100))
-      return Error{EINVAL, "--chaos takes a percentage below 100"};
-    options.chaos = percent / 100;
-  }
-  return {};
-}
-
-bool* find_flag(std::string_view name, JobOptions& options) {
-  if (name == "--wait") return &options.wait;
-  if (name == "--explain") return &options.explain;
-  return name == "--relay-output" ? &options.relays_output : nullptr;
-}
-
 Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
   JobOptions options{.is_shell = command == "shell"};
+  const std::vector<JobOption> table = job_options();
   std::map<std::string_view, std::string_view> given;
   while (!words.empty() && words[0][0] == '-') {
     const std::string_view word = words[0], name = word.substr(0, word.find('='));
     words = words.subspan(1);
     if (word == "--") break;
-    if (bool* flag = find_flag(word, options)) {
-      *flag = true;
+    const bool joined = name != word;
+    const auto option = std::ranges::find(table, name, &JobOption::name);
+    if (option == table.end() || (joined && !option->takes_value()))
+      return Error{EINVAL, "unknown option " + std::string(word)};
+    if (!option->takes_value()) {
+      AHEAD_TRY(option->set({}, options));
       continue;
     }
-    if (name != "--stats" && name != "--trace" && name != "--max-undo" && name != "--chaos" &&
-        name != "--private" && name != "--patience") {
-      return Error{EINVAL, "unknown option " + std::string(word)};
-    }
-    const bool joined = name != word;
     const std::string_view value = joined          ? word.substr(name.size() + 1)
                                    : words.empty() ? ""
                                                    : words[0];
     if (value.empty()) return Error{EINVAL, std::string(name) + " needs a value"};
-    if (given.emplace(name, value).first->second != value && name != "--private")
+    if (given.emplace(name, value).first->second != value && !option->is_repeatable())
       return Error{EINVAL, std::string(name) + " is given twice, and takes only one value"};
-    AHEAD_TRY(set_option(name, value, options));
+    AHEAD_TRY(option->set(value, options));
     if (!joined) words = words.subspan(1);
   }
   // Unset by default, since the policies save time: without large-gap a process of 100 MB took 382%

@@ -1,4 +1,4 @@
-ahead_part(lab ahead_config ahead_local ahead_net ahead_peers ahead_client ahead_admin)
+ahead_part(lab ahead_config ahead_local ahead_net ahead_peers ahead_client ahead_control)
 add_executable(ahead-lab main.cc)
 target_link_libraries(ahead-lab ahead_lab)
 

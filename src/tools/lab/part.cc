@@ -12,6 +12,7 @@
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
+#include "base/proc.h"
 #include "base/program.h"
 #include "base/units.h"
 
@@ -23,32 +24,18 @@ using namespace std::chrono_literals;
 constexpr std::string_view kStartMark = "--- started by ahead-lab ---\n";
 constexpr auto kSignalPatience = 30s;
 
-struct ProcessStatus {
-  char state = 'X';
-  size_t threads = 0;
-  std::string started;  // tells it from a later process with the same number
-};
-
-ProcessStatus status_of(const std::string& proc_folder) {
-  const auto stat = read_file(proc_folder + "/stat");
-  ProcessStatus status;
-  if (!stat || stat->empty()) return status;
-  std::istringstream fields(stat->substr(stat->rfind(')') + 1));
-  fields >> status.state;
-  std::string skipped;
-  for (int field = 4; field < 20; field++) fields >> skipped;
-  fields >> status.threads >> skipped >> status.started;
-  return status;
+ProcStat status_of(const std::string& folder) {
+  return ProcStat::read(folder).value_or(ProcStat{});
 }
 
-bool is_in(const ProcessStatus& status, std::string_view states) {
+bool is_in(const ProcStat& status, std::string_view states) {
   return states.find(status.state) != std::string_view::npos;
 }
 
 // A process's first thread may be a zombie while others still hold its ports and locks. They are
 // counted, since a listing of threads stops short if the one that it has reached exits.
 bool has_ended(pid_t pid) {
-  const ProcessStatus status = status_of(concat("/proc/", pid));
+  const ProcStat status = status_of(concat("/proc/", pid));
   return is_in(status, "ZX") && status.threads <= 1;
 }
 
@@ -82,7 +69,7 @@ bool eventually(std::chrono::nanoseconds patience, const std::function<bool()>& 
   return true;
 }
 
-using Births = std::map<pid_t, std::string>;
+using Births = std::map<pid_t, uint64_t>;
 
 Births births_of(const std::vector<pid_t>& pids) {
   Births births;
@@ -214,7 +201,7 @@ std::string Part::log_since_start() const {
 
 pid_t Part::leader() const {
   pid_t pid = 0;
-  std::string started;
+  uint64_t started = 0;
   if (!(std::ifstream(folder_ + "/pid") >> pid >> started)) return 0;
   return status_of(concat("/proc/", pid)).started == started && !has_ended(pid) ? pid : 0;
 }

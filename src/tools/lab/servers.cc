@@ -7,7 +7,7 @@
 #include "base/log.h"
 #include "server/cluster/peers/caller.h"
 #include "server/cluster/peers/config.h"
-#include "tools/admin/volumes.h"
+#include "tools/control/volumes.h"
 
 namespace ahead::tools::lab {
 namespace {

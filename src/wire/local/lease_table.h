@@ -89,7 +89,7 @@ struct LeaseTable {
   // The files to which the mount has taken writes that the cache does not show yet.
   FileFilter<256> unsaved;
   alignas(64) Entry entries[kLeaseSlots];
-  // See client/daemon/mapped_files.h. A false hit costs round trips, so it is large.
+  // See client/mount_state/mapped_files.h. A false hit costs round trips, so it is large.
   FileFilter<1 << 16> mapped;
   LostPages lost_pages;
   // When the mount last gave out bytes of a file that a job has open there, by CLOCK_BOOTTIME.

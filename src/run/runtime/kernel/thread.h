@@ -15,6 +15,7 @@
 
 #include "run/runtime/arch/thread_layout.h"
 #include "run/runtime/kernel/pending.h"
+#include "run/runtime/kernel/results.h"
 #include "run/runtime/kernel/settings.h"
 #include "run/state/job.h"
 #include "run/state/notes.h"
@@ -28,11 +29,6 @@
 namespace ahead::run {
 
 struct Program;
-
-// Results that no program sees.
-inline constexpr long kRestart = RESTART_CALL;  // make the system call again, from the start
-inline constexpr long kAgain = -1001;     // satisfy Thread::need, then make this attempt again
-inline constexpr long kUseMount = -1002;  // this cannot run ahead; wait, on the plain mount
 
 // A thread's registers and signal mask, as the kernel saves them for a signal.
 struct Frame {

@@ -16,8 +16,6 @@ namespace {
 using Privacy = Region::Privacy;
 
 constexpr const char* kReason = "storing in shared memory";
-// What an attempt gives if the process can have the memory only once it is committed.
-constexpr long kMustCommit = -1100;
 
 // The list is empty when it leads back to its head.
 bool holds_robust_mutex(Thread& one) {

@@ -13,8 +13,6 @@
 namespace ahead::run {
 namespace {
 
-constexpr long kMustPin = -1100;
-
 // Copies between the program's shared memory and a buffer, a page at a time as faults would. Under
 // the job's lock the supervisor cannot take the grant away, as it does from a stopped process.
 long copy_guarded(char* shared, char* buffer, size_t size, bool to_store) {

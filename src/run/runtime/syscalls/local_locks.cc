@@ -9,7 +9,6 @@ namespace {
 // The supervisor cannot block for long, so a lock that an outsider holds is asked for again and
 // again.
 constexpr Time kFirstPause = kMillisecond / 2, kLongestPause = 20 * kMillisecond;
-constexpr long kHeldOutside = -1100, kMayBeDeadlock = -1101;
 
 struct Request {
   int fd;

@@ -27,7 +27,6 @@ namespace {
 using Kind = Pipe::Kind;
 
 constexpr int kReadable = POLLIN | POLLRDNORM, kWritable = POLLOUT | POLLWRNORM;
-constexpr long kWriterIsBusy = -1011, kNotOurTurn = -1012;
 
 // Seeing a write costs its writer a new checkpoint at its next guess. One that guesses and writes
 // by turns, as `cat *` does, would spend its time forking; so its reader hangs back until it rests,

@@ -18,8 +18,6 @@ long unread_in_pipe(int fd);
 
 // Which of POLLIN, POLLOUT, POLLHUP and POLLERR hold.
 long pipe_events(int fd, short wanted) REQUIRES_JOB_LOCK;
-// What an attempt of with_pipe() gives if it needs the kernel.
-inline constexpr long kTurningReal = -1010;
 
 // Hands the pipe to the kernel, for a call that only the kernel can make on it.
 long make_pipe_real(int fd);

@@ -248,18 +248,18 @@ long set_window(int fd, const char* given) {
   sys(SYS_ioctl, fd, TIOCGPGRP, &foreground);
   // The kernel signals the foreground whenever it is told of a new size, as it must be if the
   // terminal turns real. So it is told now, and the runtime sends no signal of its own.
-  constexpr long kMustCommit = 1;
+  constexpr long kUncommitted = 1;
   for (bool has_waited = false;; has_waited = true) {
     const long result = with_pipe(fd, [&](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
       AHEAD_PASS(observe_terminal(pipe));
       if (window == pipe.terminal->window) return 0;
       const bool is_heard = foreground != 0 || pipe.terminal->has_had_session;
-      if (is_heard && !(has_waited && is_committed())) return kMustCommit;
+      if (is_heard && !(has_waited && is_committed())) return kUncommitted;
       master_of(pipe)->edit(actor(), pipe.terminal->window, window);
       if (is_heard) actor().expire_checkpoint();
       return sys(SYS_ioctl, fd, TIOCSWINSZ, &window);
     });
-    if (result != kMustCommit) return result;
+    if (result != kUncommitted) return result;
     AHEAD_PASS(wait_until_committed("resizing a terminal"));
   }
 }

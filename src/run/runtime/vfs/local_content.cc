@@ -106,7 +106,6 @@ long find_own_output(Target& target, Position& until) REQUIRES_JOB_LOCK {
 
 // The part of the file that no held write covers is read first, without the job's lock.
 long read_held(int fd, FileId id, bool is_public, std::span<char> bytes, uint64_t offset) {
-  constexpr long kReadKernel = -1100;
   const Ino ino = local_ino(id);
   UserBuffer room(bytes);
   room.fit(64 * kKiB);

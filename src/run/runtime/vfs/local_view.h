@@ -78,8 +78,6 @@ class LocalView final : public View {
   int parent_of(Ino folder, Ino& parent) override;
 
  private:
-  static constexpr long kAskKernel = -1100;
-
   struct Name {
     const Target* target;
     File* folder;

@@ -336,7 +336,6 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   Mutation write{.verb = Verb::write, .flags = appends ? Mutation::kAppend : 0u, .ino = file.ino};
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
   AHEAD_PASS(await_verdict());
-  constexpr long kIsForkCheap = -1010;  // finding out takes system calls, so not under the lock
   std::optional<bool> would_fork;
   const auto attempt = [&]() REQUIRES_JOB_LOCK -> long {
     if (through) AHEAD_PASS(require_offset(*through));

@@ -6,11 +6,6 @@
 
 namespace ahead::run {
 
-// What mutate() gives for a lock whose open file has been handed over while it was asked for.
-inline constexpr long kLocksAreKernels = -1102;
-
-inline constexpr long kIsContended = -1103;
-
 // Fills in the time, and a creation's inode number. kUseMount if only the mount can make it, unless
 // it must `insist`. If it relies on a fact that keeps changing, it is made unguessed. But one that
 // was worked out from its inode's `access_version` then gives kIsContended, and starts over if that

@@ -5,6 +5,7 @@
 #include <bit>
 #include <csignal>
 
+#include "base/proc.h"
 #include "run/policy/checkpoints.h"
 #include "run/supervisor/command_news.h"
 #include "run/supervisor/start/region.h"
@@ -22,13 +23,12 @@ struct Usage {
 // Of a process that has ended, all has been freed.
 Usage usage_of(pid_t pid) {
   const std::string folder = "/proc/" + std::to_string(living_thread_of(pid));
-  const auto status = read_file(folder + "/stat"), memory = read_file(folder + "/statm");
-  uint64_t minor = 0, major = 0, resident = 0, shared = 0;
-  if (!status || !memory) return {};
-  std::sscanf(status->c_str() + status->rfind(')'), ") %*c %*d %*d %*d %*d %*d %*u %lu %*u %lu",
-              &minor, &major);
+  const auto stat = ProcStat::read(folder);
+  const auto memory = read_file(folder + "/statm");
+  uint64_t resident = 0, shared = 0;
+  if (!stat || !memory) return {};
   std::sscanf(memory->c_str(), "%*u %lu %lu", &resident, &shared);
-  return {minor + major, (resident - shared) * kPage};
+  return {stat->faults, (resident - shared) * kPage};
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "base/proc.h"
 #include "run/state/handoff.h"
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/record_rules.h"
@@ -55,12 +56,8 @@ void keep_usage_of(pid_t old_process, Process& process) {
   for (uint64_t& sum : past.io) {
     if (uint64_t count = 0; io >> label >> count) sum += count;
   }
-  const std::string status = text_of(folder + "/status");
-  if (const size_t at = status.find("VmPeak:"); at != status.npos) {
-    uint64_t peak = 0;
-    std::istringstream(status.substr(at)) >> label >> peak;
-    past.peak_size = std::max(past.peak_size, peak);
-  }
+  if (const auto status = ProcStatus::read(folder))
+    past.peak_size = std::max(past.peak_size, status->number("VmPeak"));
 }
 
 class Rollback {

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "base/fd.h"
+#include "base/proc.h"
 #include "run/runtime/arch/thread_layout.h"
 #include "run/state/job.h"
 #include "run/state/relay.h"
@@ -23,11 +24,6 @@ namespace {
 constexpr Time kLongestRedeliveryWait = 5 * kSecond;
 constexpr uint64_t kCatchableStops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
 constexpr uint64_t kPlain = bit_of(SIGCHLD) | bit_of(SIGKILL) | bit_of(SIGSTOP);
-
-std::string status_of(pid_t pid) {
-  const auto status = read_file("/proc/" + std::to_string(pid) + "/status");
-  return status ? *status : "";
-}
 
 // False if the thread has ended without stopping, as one does that was on its way out already.
 bool await_exit_stop(pid_t tid) {
@@ -183,7 +179,7 @@ void SignalHarvest::stop_clone_likewise() {
   // The reaper is to tell the parent of the stop, unless it has done so for the old process.
   const int options = WSTOPPED | WNOHANG | (process_->is_stopped ? 0 : WNOWAIT);
   for (siginfo_t info{}; ::waitid(P_PID, clone_, &info, options) == 0 && !info.si_pid;) {
-    if (pending_signals(clone_) & bit_of(SIGCONT) || signals_of(clone_, "TracerPid:")) break;
+    if (pending_signals(clone_) & bit_of(SIGCONT) || status_number_of(clone_, "TracerPid")) break;
     ::nanosleep(&kPause, nullptr);
   }
   // The old process has been continued, and the reaper has yet to hear of that.
@@ -232,7 +228,8 @@ bool SignalHarvest::await_handover() {
 // From here on the thread takes no signal, unless it has just stopped to tell us of one.
 void SignalHarvest::trace(pid_t tid) {
   if (sys(SYS_ptrace, PTRACE_SEIZE, tid, 0, PTRACE_O_TRACEEXIT) < 0) {
-    if (status_of(tid).find("\nState:\tT") != std::string::npos) plain_ |= bit_of(SIGSTOP);
+    if (const auto status = ProcStatus::read(tid); status && status->state() == 'T')
+      plain_ |= bit_of(SIGSTOP);
     return;
   }
   traced_.push_back(tid);
@@ -364,13 +361,7 @@ bool has_signal_from_key(pid_t clone, int signal) {
   return info.si_signo == signal && is_from_key(info);
 }
 
-uint64_t signals_of(pid_t pid, std::string_view label) {
-  const std::string status = status_of(pid);
-  const size_t at = status.find(label);
-  return at == status.npos ? 0 : std::strtoull(&status[at + label.size()], nullptr, 16);
-}
-
-uint64_t pending_signals(pid_t pid) { return signals_of(pid, "ShdPnd:"); }
+uint64_t pending_signals(pid_t pid) { return signals_of(pid, "ShdPnd"); }
 
 void send_overdue_signals(Time now) {
   job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {

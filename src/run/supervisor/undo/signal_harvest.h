@@ -69,8 +69,6 @@ void drop_queued_stops(Process& process) REQUIRES_JOB_LOCK;
 
 // Whether a parked clone has this signal pending, and from its terminal rather than from kill().
 bool has_signal_from_key(pid_t clone, int signal) REQUIRES_JOB_LOCK;
-// The set that has this label in /proc/PID/status.
-uint64_t signals_of(pid_t pid, std::string_view label);
 // Those that wait for a real process as a whole.
 uint64_t pending_signals(pid_t pid);
 // Sends what has long awaited redelivery, and processes are still not ready for. Needs the job's

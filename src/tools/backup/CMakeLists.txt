@@ -1,0 +1,1 @@
+ahead_part(backup ahead_control)

@@ -1,0 +1,1 @@
+ahead_part(control ahead_client ahead_config ahead_local ahead_net ahead_peers ahead_protocol ahead_transfer)

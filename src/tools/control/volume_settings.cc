@@ -1,0 +1,45 @@
+#include "tools/control/volume_settings.h"
+
+#include <iostream>
+
+namespace ahead::tools {
+
+Result<VolumeSettings> read_settings(client::DirectLink& link, VolumeId volume) {
+  VolumeSettings settings{root_of(volume)};
+  if (link.welcome().version < 7) return settings;  // such a cluster has neither
+  const auto quotas = link.ask(ListQuotas{settings.root});
+  AHEAD_TRY(quotas);
+  const auto snapshots = link.ask(ListSnapshots{settings.root});
+  AHEAD_TRY(snapshots);
+  if (!quotas->quotas || !snapshots->snapshots) return Error{EPROTO, "a malformed answer"};
+  for (const Quota& one : quotas->quotas->quotas) {
+    if (one.limit) settings.limits.push_back({.id = one.id, .limit = one.limit});
+  }
+  for (const SnapshotSchedule& one : snapshots->snapshots->schedules)
+    settings.schedules.push_back({one.name, one.every, one.keep});
+  return settings;
+}
+
+Status restore_settings(client::DirectLink& link, const VolumeSettings& saved,
+                        const std::string& path) {
+  const auto present = read_settings(link, volume_of(link.welcome().root.ino));
+  AHEAD_TRY(present);
+  for (const Quota& one : saved.limits) {
+    if (std::ranges::count(present->limits, one.id, &Quota::id) == 0)
+      AHEAD_TRY(link.ask(SetQuota{present->root, one.id, one.limit}));
+  }
+  for (const SnapshotSchedule& one : saved.schedules) {
+    if (std::ranges::count(present->schedules, one.name, &SnapshotSchedule::name) > 0) continue;
+    const auto set = link.ask(ScheduleSnapshots{present->root, one});
+    if (set) continue;
+    // No further try would cure these, and they must not keep the restore from ending.
+    if (set.error().code != EMLINK && set.error().code != ENOTDIR) return set.error();
+    std::cerr << "/" << path << " is without its snapshot schedule " << one.name << ", since "
+              << (set.error().code == EMLINK ? "its other schedules keep too many snapshots"
+                                             : "its root has a .snapshot of its own")
+              << ".\n";
+  }
+  return {};
+}
+
+}  // namespace ahead::tools
