@@ -10,7 +10,7 @@ waited. And a daemon that was stopped in good order failed its callers while the
 
 ## The change
 
-The file is now served by [a small process of its own](../src/client/fuse/exit_keeper.h), which reads the times of expiry from shared memory. `ahead run`, the supervisor **and the daemon** each hold it open.
+The file is now served by [a small process of its own](../src/client/fuse/program/exit_keeper.h), which reads the times of expiry from shared memory. `ahead run`, the supervisor **and the daemon** each hold it open.
 
 The kernel sends FLUSH for each of a dying process's files before it releases any of them. So while a killed daemon waits for the keeper, its `/dev/fuse`, its jobs' sockets and the lock on its folder
 stay open. No caller gets an error, no job hears of the death, and no new daemon starts. A killed supervisor's children stay zombies for as long, which covers the processes that outlive `ahead run`.

@@ -29,7 +29,7 @@ The earlier guess, and our own first, was the looker's race. The reader's is by 
 
 ## The fixes
 
-**The reader's.** Every read begins with a GETATTR, so the daemon knows which threads [follow](../src/client/fuse/followers.h) a file. If it has given out a padded page, growth now waits after the drop
+**The reader's.** Every read begins with a GETATTR, so the daemon knows which threads [follow](../src/client/fuse/pages/followers.h) a file. If it has given out a padded page, growth now waits after the drop
 until each of them has slept or got back to its program. A reader never sleeps between the two steps.
 
 `await_turn_of` took a millisecond of running for that. But a guest counts the time in which its processor is stolen as the thread's. It now also wants a sleep, or a tick of the process's user time. That is exact for a
@@ -55,7 +55,7 @@ For the same reason neither `ftruncate` nor a write through the page cache can w
 do serve, once they have page tables and the thread is made `SCHED_IDLE` beside a busy loop. On 6.1 the byte was lost at the first such try. Our earlier tries kept it, probably since the busy loop's exit closed the file, which saved the page.
 On 7.3 a look-up that brings growth does not go through those mappings, and nothing was lost. Nor was it on either when the colleague had shortened the file.
 
-A resize now waits until each thread that has been given the file's size, the daemon's or a program's, [has slept or got on](../src/client/fuse/lookers.h). It never waits for one that sleeps, so it cannot deadlock.
+A resize now waits until each thread that has been given the file's size, the daemon's or a program's, [has slept or got on](../src/client/fuse/pages/lookers.h). It never waits for one that sleeps, so it cannot deadlock.
 That leaves, by reading, a looker that is asleep on the last page's lock, and one that is overtaken by a write which takes no turn, or by the file's first open.
 
 **Former readers slowed every append.** A thread stayed a follower for life. With eight busy processes that had each read a log once, an append and a read of it took 179 ms, for 12.6 before these fixes. A thread that has been seen back in its

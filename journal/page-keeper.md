@@ -10,7 +10,7 @@ broke leases. Two attempts to put it before a `rename` were taken back ([the old
 
 ## The daemon keeps a descriptor
 
-[`PageKeeper`](../src/client/fuse/page_keeper.h) holds a read-only descriptor of each file that is open both ways, from before that open is answered. `sync_file_range`
+[`PageKeeper`](../src/client/fuse/writeback/page_keeper.h) holds a read-only descriptor of each file that is open both ways, from before that open is answered. `sync_file_range`
 on it takes no lock on a file or folder, so it works inside a RENAME, LINK or SETATTR. It is no handle of the daemon's, so a killed mapper still counts as the only opener (vmount9).
 
 | Choice | Why |

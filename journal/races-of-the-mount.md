@@ -34,7 +34,7 @@ The search now passes news on at each descriptor. A test with a slowed search fa
 [A suspicion](followers-zeros.md#a-second-reading) proved true on Linux 7.3, with no stalled processor. A colleague shortens a file. A `stat` takes the new size, and sleeps because a reader has the last page locked for a round trip. Meanwhile a program
 lengthens the file by a write, and stores to a mapping of the new part. The `stat` wakes and drops that page, and `fsync` reports nothing. That happened in 2 tries of 2 over a link of 1 s.
 
-The daemon now notes when it gives a smaller size than it has given before. If the file is open for reading and writing, the next write beyond that size [waits for the lookers](../src/client/fuse/lookers.h), even while they sleep on a page. So does `fallocate`, with which we saw no loss.
+The daemon now notes when it gives a smaller size than it has given before. If the file is open for reading and writing, the next write beyond that size [waits for the lookers](../src/client/fuse/pages/lookers.h), even while they sleep on a page. So does `fallocate`, with which we saw no loss.
 The new test must aim at the window by the clock. It failed 3 times of 4 without the fix, and passes when it misses.
 Our first version waited for a sleeper on any page. A second reading showed a write that was held up for 11 s by another, hung mount. It now gives up after about 0.2 s in which no page of this file is being read or written.
 

@@ -13,7 +13,7 @@ Reading found four more ways for the set to rise too far: a write that was noted
 - Note the zero at the open too. That cures the test and leaves the other four.
 - Drop the refusal. `RWF_NOAPPEND` would then append in silence.
 - Ask the kernel for its size during the WRITE. A look-up can change that after the offset has been chosen, so it proves nothing.
-- Keep a [floor](../src/client/fuse/size_floor.h) of its own, which every size given lowers, and only a successful append raises. We did this.
+- Keep a [floor](../src/client/fuse/pages/size_floor.h) of its own, which every size given lowers, and only a successful append raises. We did this.
 
 **The cost.** An uncontended mutex for each reply. If a colleague makes a file grow while it is open here, `RWF_NOAPPEND` beyond the old end appends until this mount has appended.
 

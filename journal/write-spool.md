@@ -5,8 +5,8 @@ Closes mount3, m15, mountb6, and sclient7's part about WAL mode.
 ## A plain `sync` (mount3)
 
 `sync` waits for nothing that a FUSE daemon can hold up, so `cp results .; sync; reboot` could lose writes that had returned, if the file was still open. Making each write wait was measured earlier: `cp` of 20 MB at 60 ms
-went from 0.6 to 11 s. But `sync` does flush the local disk. So each write is [copied](../src/client/fuse/write_spool.h) into the client's folder before it returns, one file to a batch, and removed
-at the verdict. If the disk does not take it, the write waits. The next daemon [sends](../src/client/fuse/spool_replay.h) what is left before it mounts.
+went from 0.6 to 11 s. But `sync` does flush the local disk. So each write is [copied](../src/client/fuse/writeback/write_spool.h) into the client's folder before it returns, one file to a batch, and removed
+at the verdict. If the disk does not take it, the write waits. The next daemon [sends](../src/client/fuse/writeback/spool_replay.h) what is left before it mounts.
 
 | Danger | Answer |
 |---|---|

@@ -9,7 +9,7 @@ the time the servers had the write's byte. The fix for tclient5 had brought this
 **Cause.** A write to part of a page that is not cached keeps that page locked until it is answered, and the kernel does not show it. The daemon took it for one that
 may lack the write, and had it dropped after the answer. Until then it put the write's bytes into whatever was written back, which by then held the later store.
 
-**Fix.** The daemon [puts in](../../src/client/fuse/stale_pages.h) only the bytes that the kernel may still lack: not those that it has shown, nor those of a page that it has read again
+**Fix.** The daemon [puts in](../../src/client/fuse/pages/stale_pages.h) only the bytes that the kernel may still lack: not those that it has shown, nor those of a page that it has read again
 since the write was taken, nor those that a later write covers. That still lost one store in some hundreds after a write of several pages, while other programs had them dropped
 all the time: an earlier page was stale, and the last was locked. So the drop now begins before the answer, which waits until the kernel shows no earlier page that is stale.
 

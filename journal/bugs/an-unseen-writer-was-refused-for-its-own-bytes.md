@@ -9,7 +9,7 @@ It got ESTALE, and the second write was lost. So did programs of one machine tha
 **Cause.** A write at a size that the kernel may have is refused if the file is longer. The daemon could note such a size just after a write had made it out of date: that of
 a `stat` which began before the write, or the zero of an open with `O_TRUNC`, which the kernel does not keep writers out of.
 
-**Fix.** A size is [noted](../../src/client/fuse/kernel_size.h) under the lock that writes take, and not below both the file's present size and all that are noted already. After a truncation
+**Fix.** A size is [noted](../../src/client/fuse/pages/kernel_size.h) under the lock that writes take, and not below both the file's present size and all that are noted already. After a truncation
 that a write has crossed, the present size is noted.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ goes only to virtiofs and `fuseblk`. Nor does it wait for dirty pages, since FUS
 **Fix.** `syncfs` still begins by waiting for one pass of the flusher thread, and that waits for any dirty inode which somebody else
 is writing back. So while there are unsaved writes, a helper process is closing a hidden file with a dirty page, and the daemon
 does not answer that page's WRITE until they are saved. If they are lost, or the daemon dies, the WRITE fails and so does `syncfs`. A write
-returns only once such a [barrier](../../src/client/fuse/sync_barriers.h) stands or the write is saved, so a helper that fails costs only time.
+returns only once such a [barrier](../../src/client/fuse/writeback/sync_barriers.h) stands or the write is saved, so a helper that fails costs only time.
 
 The other exact way is to make every `write` wait for its verdict, which allows 16 writes a second at 60 ms.
 

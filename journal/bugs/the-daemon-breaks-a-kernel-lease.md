@@ -8,7 +8,7 @@ Found by: a tester of the fix for sclient3
 **Cause.** The daemon has a file's pages dropped by opening it, and any open breaks a write lease. It took the truncation for somebody else's change.
 
 **Fix.** It no longer does. Other drops remain: after a write to pages that have just been read, at the release of a lock on part of a mapped file, at any lock on a shared host, and rightly after a colleague's change. The kernel does not tell
-a FUSE daemon of leases. The other way to drop pages, `FUSE_NOTIFY_INVAL_INODE`, can keep a killed daemon from ever ending: see [self_access.h](../../src/client/fuse/self_access.h).
+a FUSE daemon of leases. The other way to drop pages, `FUSE_NOTIFY_INVAL_INODE`, can keep a killed daemon from ever ending: see [self_access.h](../../src/client/fuse/kernel/self_access.h).
 
 `SEEK_DATA`, `SEEK_HOLE` and `utimens` drop pages to [take in stores](later-calls-overtook-a-store.md). They now look for a write lease in the caller's `/proc/PID/fdinfo` first,
 and if there is one they drop nothing. The seek then calls the whole file data, which POSIX allows, and which can miss no store.

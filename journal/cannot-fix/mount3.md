@@ -12,7 +12,7 @@ later call wait or fail.
 - `sync` has no result, and waits for nothing that a FUSE daemon holds: `sync_inodes_sb` only wakes the flusher for such a mount, and `fuse_sync_fs` sends a request only for virtiofs and `fuseblk`.
   A small daemon on Linux 7.3 got [no request from either call](../bugs/sync-and-mappings-are-not-waited-for.md).
 - Before Linux 6.16 the kernel sends a copy of each page and counts it as written at once, so `syncfs` waits for nothing either.
-- From 6.16 on, `syncfs` can be held up by [a barrier](../../src/client/fuse/sync_barriers.h), which must stand before the call begins. The daemon hears of no store, so one would have to stand for as long as any file may be mapped.
+- From 6.16 on, `syncfs` can be held up by [a barrier](../../src/client/fuse/writeback/sync_barriers.h), which must stand before the call begins. The daemon hears of no store, so one would have to stand for as long as any file may be mapped.
   A barrier is a process in uninterruptible sleep, and Linux does not suspend a machine that has one. A laptop could then not sleep while a database is open. So this one case is possible, but only at that price. We have not built it.
 
 The one answer left is to refuse writable shared mappings, which SQLite's WAL mode, LMDB and linkers need.

@@ -59,9 +59,9 @@ inline constexpr size_t kMaxUnsavedMountBytes = 64 * kMiB;  // writers wait abov
 // But each volume may have this much unsaved, and so may the file of a write() that has begun.
 inline constexpr size_t kMaxUnsavedBytesOverBudget = 8 * kMiB;
 inline constexpr int kOpenFileRefreshSeconds = 1;  // a file in use is checked at least this often
-// Of one volume: see client/fuse/volume_watches.h. More news than that counts as a gap.
+// Of one volume: see fuse/inotify/volume_watches.h. More news than that counts as a gap.
 inline constexpr size_t kWatchedInodesPerSecond = 200, kMaxNewsForWatchers = 100'000;
-// See client/fuse/request_queue.h. A user has the first for each kind of request, while the mount
+// See fuse/threads/request_queue.h. A user has the first for each kind of request, while the mount
 // has fewer than the second in all. They can always have the third for each kind and volume.
 inline constexpr size_t kMountThreadsOfUser = 512, kMaxMountThreads = 4096, kSureMountThreads = 4;
 inline constexpr unsigned kIdleMountThreads = 64;

@@ -107,7 +107,7 @@ BUGS = {
         ("server/sequencer/transaction.cc", "take_over_locks(mutation, locks)) return error;", "take_over_locks(mutation, locks)) return error;\n    locks.clear();")],
         ("p129",), "history --trials handover --faults"),
     "kept-lock-given-back-empty": Bug([
-        ("client/fuse/kept_lock.cc", "for (const Lock& lock : granted_) steps.add(request_for(file, lock));", "")],
+        ("client/fuse/inode/kept_lock.cc", "for (const Lock& lock : granted_) steps.add(request_for(file, lock));", "")],
         ("p42",), "history --trials kept --faults"),
     "foretold-time-always-true": Bug([
         ("server/sequencer/warnings.cc", "row && row->inode == folder.second.inode;", "row != nullptr;")],
@@ -119,13 +119,13 @@ BUGS = {
         ("run/supervisor/batches/redo.cc", "frame.changes.push_back(describe(*change));", "describe(*change);")],
         ("p125",), "history --trials overtaken --faults"),
     "spool-sent-twice": Bug([
-        ("client/fuse/spool_replay.cc", "return count + 1;", "return count;")],
+        ("client/fuse/writeback/spool_replay.cc", "return count + 1;", "return count;")],
         ("p127",), "history --trials spool --faults"),
     "spool-not-set-aside": Bug([
-        ("client/fuse/spool_replay.cc", "set_aside(leftover, left)", "set_aside(leftover, left.first(0))")],
+        ("client/fuse/writeback/spool_replay.cc", "set_aside(leftover, left)", "set_aside(leftover, left.first(0))")],
         ("p127",), "history --trials spool --faults"),
     "spool-sent-over-a-colleague": Bug([
-        ("client/fuse/spool_replay.cc", "  return std::nullopt;\n}", "  return 0;\n}")],
+        ("client/fuse/writeback/spool_replay.cc", "  return std::nullopt;\n}", "  return 0;\n}")],
         ("p127",), "history --trials spool --faults"),
     "difference-begins-a-snapshot-late": Bug([
         ("server/store/difference.cc", "Difference(state, *to, since.id)", "Difference(state, *to, since.id + 1)")],
@@ -154,7 +154,7 @@ BUGS = {
          "    if (mutation_.verb == Verb::remove) return set_name(Ino::none), 0;")],
         ("p232",), "history --trials renamed --faults"),
     "watchers-miss-an-outage": Bug([
-        ("client/fuse/watchers.cc", "    catch_up();\n", "")],
+        ("client/fuse/inotify/watchers.cc", "    catch_up();\n", "")],
         ("p195",), "history --trials watched --faults kill_all"),
     "gateway-keeps-old-pages": Bug([
         ("client/fuse/gateway/operations.cc", "file->direct_io = (file->flags & O_ACCMODE) != O_WRONLY;", "file->keep_cache = true;"),

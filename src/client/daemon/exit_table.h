@@ -1,6 +1,6 @@
 // Until when each sender's changes may still reach the servers. A sender is a job, or one user's
 // part of the mount. The daemon shares this memory with its exit keeper, which holds up the end of
-// a process until that time: see client/fuse/exit_keeper.h.
+// a process until that time: see fuse/program/exit_keeper.h.
 #pragma once
 
 #include <atomic>

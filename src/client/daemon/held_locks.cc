@@ -78,7 +78,7 @@ bool leads_to(const std::string& descriptor, const LostFile& file) {
   return file_at(descriptor) == std::pair(file.ino, file.device);
 }
 
-// The mount claims a folder's lock for whoever has it open: see client/fuse/folder_locks.h. One who
+// The mount claims a folder's lock for whoever has it open: see fuse/state/folder_locks.h. One who
 // has not called flock does not count on that, and must not be fenced. Returns whether there is
 // any.
 bool drop_unlocked_folders(OpenFiles& files, const std::function<bool(Ino)>& is_locked) {

@@ -3,7 +3,7 @@
 // A batch in a connection's buffers cannot be recalled, and after an outage it would land on top of
 // what a colleague has saved meanwhile. So each batch with a change expires soon after it is sent,
 // and is sent again only while its job lives. Neither the job nor the daemon can end, even by
-// SIGKILL, until all of them have been judged or have expired: see client/fuse/exit_keeper.h.
+// SIGKILL, until all of them have been judged or have expired: see fuse/program/exit_keeper.h.
 #pragma once
 
 #include <functional>

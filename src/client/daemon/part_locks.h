@@ -1,5 +1,5 @@
 // The files of which a running job has asked to lock a part. A job's locks go round the mount, but
-// the pages of its mappings go through it: see client/fuse/seen_pages.h.
+// the pages of its mappings go through it: see fuse/pages/seen_pages.h.
 #pragma once
 
 #include <map>

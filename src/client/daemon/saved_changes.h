@@ -1,4 +1,4 @@
-// What a colleague or a job has done, as a watcher would put it: see client/fuse/watchers.h. It is
+// What a colleague or a job has done, as a watcher would put it: see fuse/inotify/watchers.h. It is
 // worked out from the change stream and from verdicts, and so is never a guess.
 #pragma once
 

@@ -2,7 +2,7 @@
 //
 // Such a change goes round the kernel, which goes on showing the old name in /proc/PID/fd, though
 // it may be another file's by then. So the mount has the kernel look those names up again, and the
-// job hears its verdict only afterwards: see client/fuse/open_names.h.
+// job hears its verdict only afterwards: see fuse/inode/open_names.h.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // The files that have writes in an earlier daemon's spool, which this one has yet to send: see
-// client/fuse/spool_replay.h. Those writes had returned, so whatever uses such a file waits.
+// fuse/writeback/spool_replay.h. Those writes had returned, so whatever uses such a file waits.
 #pragma once
 
 #include <map>

@@ -1,6 +1,6 @@
 // Nobody sees a background process end while its changes can still reach the share.
 //
-// `ahead run` answers for its job for as long as the command runs: see client/fuse/exit_keeper.h.
+// `ahead run` answers for its job for as long as the command runs: see fuse/program/exit_keeper.h.
 // But a user may kill a simulator that she has left behind with nohup, see it gone, and start it
 // again elsewhere. Its last writes must not land on the new results when the link comes back.
 //

@@ -1,5 +1,5 @@
 // How a process has its own end put off while changes that it answers for may still reach the
-// servers. The other side is in client/fuse/exit_keeper.h.
+// servers. The other side is in fuse/program/exit_keeper.h.
 #pragma once
 
 #include <fcntl.h>

@@ -1,4 +1,4 @@
-// The ioctls on an open folder by which a job works with client/fuse/folder_locks.h. Freestanding.
+// The ioctls on an open folder by which a job works with fuse/state/folder_locks.h. Freestanding.
 #pragma once
 
 #include <linux/ioctl.h>

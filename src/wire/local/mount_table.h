@@ -27,7 +27,7 @@ struct MountEntry {
   std::string inner_mount;         // where something else is mounted inside it, if anywhere
   bool are_all_read_only = false;  // every mount of this client is
   bool is_shared = false;          // it is a shared host's
-  bool admits_one_group = false;   // that of its daemon: see client/fuse/admission.h
+  bool admits_one_group = false;   // that of its daemon: see fuse/kernel/admission.h
   bool refuses_our_group = false;  // though it is our user's, as after `newgrp`
 };
 

@@ -6,7 +6,7 @@
 //     door                 A FIFO, through which the daemon tells the supervisor that somebody has.
 //     redo                 See redo_log.h. The supervisor has it locked for as long as it lives.
 //
-// GATE is a small mount of the daemon's that holds only symbolic links (client/fuse/gate.h).
+// GATE is a small mount of the daemon's that holds only symbolic links (fuse/program/gate.h).
 // Reading one waits until all that the job has done so far is made or undone, and the folder has
 // been *opened*: `hidden` takes the name `job`, for good. From then on it is a local folder like
 // any other, which needs neither the job nor the daemon. So locks, FIFOs, mappings and watches

@@ -10,7 +10,7 @@
 namespace ahead::inline wire {
 
 // From this version on, a mount may keep a lock on a whole file under this owner, and grant its
-// programs' locks itself: see client/fuse/kept_lock.h. Nobody is refused for it. They wait until it
+// programs' locks itself: see fuse/inode/kept_lock.h. Nobody is refused for it. They wait until it
 // has been exchanged for the locks that those programs hold.
 inline constexpr FormatVersion kKeptLocksVersion = 10;
 inline constexpr uint64_t kKeeper = UINT64_MAX;
@@ -18,7 +18,7 @@ inline bool is_kept(const Lock& lock) { return lock.owner == kKeeper && !lock.fl
 
 // A flock has no range, so its `offset` may be the random number of a mount instead. Its owner then
 // leaves it to that mount's kernel to keep others there out, and locks with one number do not
-// conflict. To a server before this version they do. See client/fuse/folder_locks.h.
+// conflict. To a server before this version they do. See fuse/state/folder_locks.h.
 inline constexpr FormatVersion kMachineLocksVersion = 13;
 inline bool is_of_machine(const Lock& lock) { return lock.flock && lock.offset != 0; }
 

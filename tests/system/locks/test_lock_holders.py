@@ -157,6 +157,6 @@ except OSError as error: print(error.errno)"""
 
 @trigger("F_UNLCK")
 def test_asking_for_ones_own_locks_tells_of_no_others(lab, case):
-    """P53. test_range_lock() (client/fuse/locks.cc) passes F_UNLCK on as a test for conflicts. EINVAL, as in a job, would do."""
+    """P53. test_range_lock() (ops/locks.cc) passes F_UNLCK on as a test for conflicts. EINVAL, as in a job, would do."""
     program = script_file(lab, OWN_LOCKS % ("F_WRLCK" if case == "control" else case))
     assert lab.client("office").plain(f"{PYTHON} {program}").output in (local(f"{PYTHON} {program}", lab.scratch).output, "22\n")

@@ -196,7 +196,7 @@ def test_files_that_are_open_for_writing_do_not_use_up_the_daemons_descriptors(l
     and `ahead status` hang without a word, until those files are closed. On a shared host all users have the one daemon.
 
     Each handle keeps a descriptor of /proc/PID/syscall from its first write until it is closed (Handle::last_caller, in
-    call_of_write() of client/fuse/files.cc). Unlike the page keeper's, these have no bound, and are in the daemon's main
+    call_of_write() of client/fuse/ops/files.cc). Unlike the page keeper's, these have no bound, and are in the daemon's main
     table."""
     lab.client("colleague").plain("head -c 3000000 /dev/urandom >large")
     me = lab.client("me", settings=['cache_size = "64MiB"'])

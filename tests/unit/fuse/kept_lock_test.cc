@@ -1,4 +1,4 @@
-#include "client/fuse/kept_lock.h"
+#include "client/fuse/inode/kept_lock.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "client/fuse/lookup_prediction.h"
+#include "client/fuse/lookup/lookup_prediction.h"
 
 #include <gtest/gtest.h>
 

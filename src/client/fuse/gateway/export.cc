@@ -3,8 +3,8 @@
 #include <linux/fuse.h>
 
 #include "base/log.h"
-#include "client/fuse/mount_point.h"
-#include "client/fuse/shared_host.h"
+#include "client/fuse/kernel/mount_point.h"
+#include "client/fuse/state/shared_host.h"
 #include "wire/local/mount_table.h"
 
 namespace ahead::client::mount {
@@ -61,7 +61,7 @@ ssize_t read_request(int device, void* buffer, size_t size, void* roots) {
 Result<std::unique_ptr<Export>> Export::start(SharedHost& host, const HostPolicy& policy,
                                               const ClientConfig& config,
                                               const std::function<void()>& on_unmount) {
-  MountState::is_exported = true;
+  MountTraits::is_exported = true;
   const std::string& path = config.mount;
   std::unique_ptr<Export> made(new Export(host.roots_client(), policy, path));
   AHEAD_TRY(made->state_.files.begin(

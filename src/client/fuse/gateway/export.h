@@ -9,8 +9,8 @@
 #include "client/fuse/gateway/handle_decoder.h"
 #include "client/fuse/gateway/last_look_ups.h"
 #include "client/fuse/gateway/open_files.h"
-#include "client/fuse/request.h"
-#include "client/fuse/workers.h"
+#include "client/fuse/state/request.h"
+#include "client/fuse/threads/workers.h"
 
 namespace ahead::client::mount {
 

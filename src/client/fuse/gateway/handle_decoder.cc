@@ -1,7 +1,7 @@
 #include "client/fuse/gateway/handle_decoder.h"
 
 #include "base/log.h"
-#include "client/fuse/self_access.h"
+#include "client/fuse/kernel/self_access.h"
 #include "fs/volume.h"
 
 namespace ahead::client::mount {

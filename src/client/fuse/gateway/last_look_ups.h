@@ -7,7 +7,7 @@
 #include <mutex>
 #include <unordered_map>
 
-#include "client/fuse/dentry_tracker.h"
+#include "client/fuse/lookup/dentry_tracker.h"
 
 namespace ahead::client::mount {
 

@@ -19,7 +19,7 @@
 
 #include "base/clock.h"
 #include "base/result.h"
-#include "client/fuse/gateway/nfs_server.h"
+#include "client/fuse/caller/nfs_server.h"
 #include "fs/inode.h"
 
 namespace ahead::client::mount {

@@ -7,7 +7,7 @@
 #include <unordered_map>
 
 #include "client/fuse/gateway/lock_notes.h"
-#include "client/fuse/share.h"
+#include "client/fuse/share/share.h"
 
 namespace ahead::client::mount {
 

@@ -1,6 +1,6 @@
 // The FUSE operations of a gateway's mount. Those that keep nothing for a thread or an open file
 // are the ordinary mount's.
-#include "client/fuse/operations.h"
+#include "client/fuse/ops/operations.h"
 
 #include <fcntl.h>
 

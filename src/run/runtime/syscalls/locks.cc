@@ -301,7 +301,7 @@ long lock_on_disk(const SyscallArgs& call) {
   return result;
 }
 
-// The job's caller may share this lock, so it is the mount's: see client/fuse/folder_locks.h.
+// The job's caller may share this lock, so it is the mount's: see fuse/state/folder_locks.h.
 long lock_inherited_folder(int fd, int operation) {
   if (const MayWaitOnMount waiting; !(operation & LOCK_UN))
     AHEAD_PASS(sys(SYS_ioctl, fd, kClaimFolder));

@@ -1,0 +1,238 @@
+#include "client/fuse/writeback/sync_barriers.h"
+
+#include <linux/fuse.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+
+#include <cstring>
+#include <filesystem>
+#include <random>
+
+#include "base/log.h"
+#include "client/fuse/kernel/nodes.h"
+#include "client/fuse/writeback/sync_helper.h"
+
+namespace ahead::client::mount {
+namespace {
+
+using namespace std::chrono_literals;
+
+// syncfs waits for no barrier that is raised after it begins, so a busy writer cannot starve it.
+constexpr auto kNewBarrierEvery = 100ms;
+constexpr size_t kMostBarriers = 8;
+constexpr uint64_t kForEver = INT32_MAX;  // in seconds
+
+std::string_view bytes_of(const auto& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+fuse_attr attributes_of(uint64_t node) {
+  return {.ino = node, .size = kBarrierFileBytes, .mode = S_IFREG | 0600, .nlink = 1};
+}
+
+}  // namespace
+
+void SyncBarriers::probe() {
+  std::unique_lock lock(mutex_);
+  const uint64_t node = ++last_node_;
+  states_[node];
+  lock.unlock();
+  // Without an answer it is taken not to, which is safe on any kernel.
+  constexpr int kPatienceInMilliseconds = 10'000;
+  const std::string question = kProbeMark + path_of(node);
+  pollfd helper{.fd = to_helper_.get(), .events = POLLIN};
+  char answer = 0;
+  const bool is_awaited = send(helper.fd, question.data(), question.size(), MSG_NOSIGNAL) > 0 &&
+                          poll(&helper, 1, kPatienceInMilliseconds) > 0 &&
+                          recv(helper.fd, &answer, 1, 0) == 1 && answer;
+  can_stand_ = is_awaited;
+  is_probed_ = true;
+  is_probed_.notify_all();
+  lower(node, 0);
+  if (must_writes_wait()) {
+    log_warning(
+        "this kernel's `syncfs` cannot be held up, as none can before Linux 6.16, so each write on "
+        "the plain mount waits for the servers, unless `syncfs_may_miss_writes = true`");
+  }
+}
+
+Status SyncBarriers::pass_marker(SelfAccess& self_access) {
+  std::unique_lock lock(mutex_);
+  const uint64_t node = ++last_node_;
+  states_[node].is_marker = true;
+  lock.unlock();
+  const std::string path = path_of(node);
+  const Status passed = self_access.visit([&] { return bool(Fd(open(path.c_str(), O_RDONLY))); });
+  lock.lock();
+  if (!passed) states_.erase(node);
+  changed_.wait(lock, [&] { return ended_ || !states_.contains(node); });
+  return ended_ ? Error{EIO} : passed;
+}
+
+std::string SyncBarriers::path_of(uint64_t node) const { return concat(folder_, prefix_, node); }
+
+void SyncBarriers::begin(int device, const std::string& mount_path, bool may_miss_writes) {
+  may_miss_writes_ = may_miss_writes;
+  std::random_device random;
+  prefix_ = concat("sync-", random(), "-", random(), "-", random(), "-");
+  folder_ = std::filesystem::absolute(mount_path) / private_folder() / "";
+  device_ = device;
+  const std::lock_guard lock(mutex_);
+  start_helper();
+}
+
+void SyncBarriers::start_helper() {
+  if (helper_ != 0) waitpid(std::exchange(helper_, 0), nullptr, WNOHANG);
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return;
+  to_helper_ = Fd(ends[0]);
+  const Fd its_end(ends[1]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  std::string name = kSyncHelperName;
+  char* const words[] = {name.data(), nullptr};
+  const int error =
+      posix_spawn_file_actions_adddup2(&actions, its_end.get(), STDIN_FILENO)
+          ?: posix_spawn(&helper_, "/proc/self/exe", &actions, nullptr, words, environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error) log_warning("writes wait for the servers, for want of ", name, ": ", strerror(error));
+}
+
+void SyncBarriers::end() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [node, state] : std::exchange(states_, {})) {
+    for (const uint64_t request : state.held_writes) reply_to_write(request, EIO);
+  }
+  to_helper_ = {};
+  ended_ = true;
+  changed_.notify_all();
+}
+
+std::shared_ptr<SyncBarrier> SyncBarriers::barrier_for_a_write() {
+  await_probe();
+  if (!can_stand_) return nullptr;
+  std::shared_ptr<SyncBarrier> old;  // it must not be lowered under the lock
+  const std::lock_guard lock(mutex_);
+  old = newest_.lock();
+  const bool is_recent = Clock::now() < newest_since_ + kNewBarrierEvery;
+  if (old && (is_recent || states_.size() >= kMostBarriers)) return old;
+
+  const std::shared_ptr<SyncBarrier> barrier(new SyncBarrier{++last_node_},
+                                             [this](SyncBarrier* ended) {
+                                               lower(ended->node, ended->error);
+                                               delete ended;
+                                             });
+  newest_ = barrier;
+  newest_since_ = Clock::now();
+  if (ended_) return barrier;
+  states_[barrier->node];
+  const std::string path = path_of(barrier->node);
+  const auto tell_helper = [&] {
+    return send(to_helper_.get(), path.data(), path.size(), MSG_NOSIGNAL | MSG_DONTWAIT) > 0;
+  };
+  if (!tell_helper() && errno != EAGAIN) {
+    start_helper();
+    tell_helper();
+  }
+  return barrier;
+}
+
+void SyncBarriers::lower(uint64_t node, int error) {
+  const std::lock_guard lock(mutex_);
+  const auto found = states_.find(node);
+  if (found == states_.end()) return;
+  State& state = found->second;
+  for (const uint64_t request : state.held_writes) reply_to_write(request, error);
+  if (error && state.held_writes.empty()) {
+    state.error = error;
+  } else {
+    states_.erase(found);
+  }
+  changed_.notify_all();
+}
+
+bool SyncBarriers::await(uint64_t node) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] {
+    const auto found = states_.find(node);
+    if (found == states_.end()) return true;
+    const State& state = found->second;
+    return state.error || (state.is_raised && !state.held_writes.empty());
+  });
+  const auto has_no_untold_loss = [&] { return !states_.contains(node) || !states_[node].error; };
+  return changed_.wait_for(lock, 2s, has_no_untold_loss) && !ended_;
+}
+
+bool SyncBarriers::intercept(std::span<const char> request) {
+  fuse_in_header header;
+  if (request.size() < sizeof header) return false;
+  std::memcpy(&header, request.data(), sizeof header);
+  const char* const arguments = request.data() + sizeof header;
+  const bool looks_one_up = header.opcode == FUSE_LOOKUP && header.nodeid == kByInodeNode &&
+                            std::string_view(arguments).starts_with(prefix_);
+  if (looks_one_up) header.nodeid = strtoull(arguments + prefix_.size(), nullptr, 10);
+  if (!is_barrier(header.nodeid)) return false;
+  answer(header, arguments);
+  return true;
+}
+
+void SyncBarriers::answer(const fuse_in_header& header, const char* arguments) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t request = header.unique, node = header.nodeid;
+  const auto found = states_.find(node);
+  State* const state = found == states_.end() ? nullptr : &found->second;
+  switch (header.opcode) {
+    case FUSE_LOOKUP:
+      if (!state) return reply(request, ENOENT);
+      return reply(request, 0,
+                   bytes_of(fuse_entry_out{
+                       .nodeid = node, .attr_valid = kForEver, .attr = attributes_of(node)}));
+    case FUSE_GETATTR:
+      return reply(request, 0,
+                   bytes_of(fuse_attr_out{.attr_valid = kForEver, .attr = attributes_of(node)}));
+    case FUSE_OPEN:
+      return reply(request, 0, bytes_of(fuse_open_out{.open_flags = FOPEN_KEEP_CACHE}));
+    case FUSE_READ:
+      return reply(request, 0,
+                   std::string(reinterpret_cast<const fuse_read_in*>(arguments)->size, '\0'));
+    case FUSE_WRITE:
+      if (state && !state->error) {
+        state->held_writes.push_back(request);
+      } else {
+        reply_to_write(request, state ? state->error : 0);
+        states_.erase(node);
+      }
+      return changed_.notify_all();
+    case FUSE_LSEEK:
+      if (state) state->is_raised = true;
+      changed_.notify_all();
+      return reply(request, ENXIO);
+    case FUSE_FORGET:
+      return;
+    case FUSE_RELEASE:
+      if (state && state->is_marker) states_.erase(found);
+      changed_.notify_all();
+      return reply(request, 0);
+    case FUSE_FLUSH:
+      return reply(request, 0);
+    default:  // after ENOSYS, the kernel would not ask that of any file again
+      return reply(request, EOPNOTSUPP);
+  }
+}
+
+void SyncBarriers::reply(uint64_t request, int error, std::string_view bytes) const {
+  fuse_out_header header{static_cast<uint32_t>(sizeof header + bytes.size()), -error, request};
+  const iovec pieces[] = {{&header, sizeof header},
+                          {const_cast<char*>(bytes.data()), bytes.size()}};
+  std::ignore = writev(device_, pieces, 2);  // it fails only if nobody waits any more
+}
+
+void SyncBarriers::reply_to_write(uint64_t request, int error) const {
+  const fuse_write_out written{.size = kPage};
+  reply(request, error, error ? "" : bytes_of(written));
+}
+
+}  // namespace ahead::client::mount
