@@ -45,7 +45,9 @@ class ShareRestore {
                   << ", and here it is volume " << uint32_t(*id)
                   << ": check what names it by number, such as `ahead host add --volumes`.\n";
       }
-      if (id && has_several_ && !volume.path.empty()) {
+      const auto had_begun = id ? has_begun(*id, volume) : false;
+      AHEAD_TRY(had_begun);
+      if (id && has_several_ && !volume.path.empty() && !*had_begun) {
         const auto is_kept = has_survived(*id, volume);
         AHEAD_TRY(is_kept);
         if (*is_kept) {
@@ -54,7 +56,7 @@ class ShareRestore {
           continue;
         }
       }
-      const Status filled = id ? fill(*id, volume) : id.error();
+      const Status filled = id ? fill(*id, volume, *had_begun) : id.error();
       if (filled) {
         done_[*id] = &volume;
         // One that is over its quota could take no name for a volume within it, so those wait.
@@ -453,9 +455,7 @@ class ShareRestore {
   // One that something else has mended has no record. But no read moves a root's time of access, so
   // that tells when it was made, unless a program has set it.
   Result<bool> has_survived(VolumeId id, const BackupVolume& volume) const {
-    const auto had_begun = has_begun(id, volume);
-    AHEAD_TRY(had_begun);
-    if (*had_begun || id != volume_of(volume.root)) return false;
+    if (id != volume_of(volume.root)) return false;
     if (auto is_noted = is_noted_survivor(id); !is_noted || *is_noted) return is_noted;
     const auto saved = root_in_backup(volume);
     AHEAD_TRY(saved);
@@ -476,15 +476,13 @@ class ShareRestore {
     return saved;
   }
 
-  Status fill(VolumeId id, const BackupVolume& volume) {
-    const auto had_begun = has_begun(id, volume);
-    AHEAD_TRY(had_begun);
+  Status fill(VolumeId id, const BackupVolume& volume, bool had_begun) {
     const auto opened = reach_as_administrator(arguments_, id);
     AHEAD_TRY(opened);
     client::DirectLink& link = **opened;
     const auto progress = find_progress_folder(link, root_of(id));
     AHEAD_TRY(progress);
-    if (*progress == Ino::none && *had_begun && has_several_) {
+    if (*progress == Ino::none && had_begun && has_several_) {
       const auto is_done = has_been_finished(link.welcome().root, volume);
       AHEAD_TRY(is_done);
       if (*is_done) return {};
@@ -504,7 +502,7 @@ class ShareRestore {
     AHEAD_TRY(ghosts);
     ResumableStream stream(link);
     AHEAD_TRY(stream.begin(fingerprint_, *progress));
-    if (!*had_begun) AHEAD_TRY(note_begun(id, volume));
+    if (!had_begun) AHEAD_TRY(note_begun(id, volume));
     for (const Revoke& order : revoked_) AHEAD_TRY(link.ask(order));
     AHEAD_TRY(revoke_in_rest_of_share());
     Restorer restorer(backup_, stream);

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 #include <thread>
 
 #include "base/config/config.h"
@@ -114,11 +116,18 @@ Result<std::vector<std::string>> client_addresses(const Arguments& arguments) {
 }
 
 Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_folder) {
+  // A restore dials several times for each volume, and a new key costs more than a handshake.
+  static std::mutex mutex;
+  static std::map<std::string, std::shared_ptr<Tls>> issued;
+  const std::lock_guard lock(mutex);
+  std::shared_ptr<Tls>& tls = issued[authority_folder];
+  if (tls) return tls;
   const auto authority = Authority::load(authority_folder);
   AHEAD_TRY(authority);
   const auto credentials = authority->issue_administrator();
   AHEAD_TRY(credentials);
-  return Tls::create(*credentials);
+  AHEAD_TRY(assign(tls, Tls::create(*credentials)));
+  return tls;
 }
 
 Result<std::shared_ptr<Tls>> strongest_tls(const std::string& folder) {

@@ -13,6 +13,7 @@ bool is_cluster_folder(const Arguments& arguments);
 // overlap. The turn lasts until the result is closed.
 Result<Fd> await_turn(const Arguments& arguments);
 std::string authority_of(const Arguments& arguments);
+// One certificate serves the whole command, so the servers' audit logs show it under one serial.
 Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_folder);
 // An administrator's if the folder has the authority, and otherwise those of a server that it
 // holds.
