@@ -1,8 +1,6 @@
 """Shows that the audit can fail: plants each bug in a scratch copy of the source, builds that, and audits it.
 
     PYTHONPATH=tests python3 -m audit.plant [BUG...]
-
-The bug of the migration needs AHEAD_EARLIER_BIN, a folder with the programs of a release from before packs.
 """
 import os
 import shutil
@@ -142,10 +140,6 @@ BUGS = {
     "packs-not-synced": Bug([
         ("server/store/packs.cc", "    AHEAD_TRY(open.pack->sync(open.needed));\n", "")],
         ("p207", "p36", "p68"), "history --trials bulk --faults lose_power"),
-    "migration-skips-chunks": Bug([
-        ("server/store/collection.cc", "has_all &= copier.copy(hash);",
-         "has_all &= hash.bytes[0] < 8 ? bool(store.repack(std::vector{std::pair(hash, std::string(256, 0))})) : copier.copy(hash);")],
-        ("p207", "p36", "p68"), "history --trials bulk --faults pause_one --upgrade-from $AHEAD_EARLIER_BIN"),
     "exit-not-held": Bug([
         ("run/runtime/kernel/exit_hold.cc", "  hold_by(kExitHoldFd, ticket, me.pid);\n", "")],
         ("p245",), "history --trials outlived --faults"),

@@ -69,22 +69,7 @@ class ServerFaults(Schedule):
                     self.rig.act("stop", slot)
                     self.rig.outdated.remove(slot)
                     self.rig.start(slot)
-                    if self.rig.harsh and outdated == [slot]:
-                        self.break_off_migration(slots)
                     self.rig.await_health()
-
-    def break_off_migration(self, slots):
-        """A group moves its content into packs once its version has risen. It loses power twice meanwhile."""
-        def times_logged(text):
-            return sum((self.rig.folder(slot) / "log").read_text(errors="replace").count(text) for slot in slots)
-
-        for sign in "so the cluster moves to it", "of content into packs":
-            before, deadline = times_logged(sign), now() + 30
-            while times_logged(sign) == before and now() < deadline:
-                time.sleep(0.1)
-            self.nap(0, 2)
-            with self.noted("lose_power_in_migration", "servers", rounds=times_logged("of content into packs")) as self.details:
-                self.cut_power(slots)
 
     def victim(self):
         """More often a sequencer than not."""

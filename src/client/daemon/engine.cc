@@ -21,7 +21,6 @@ constexpr auto kSaveAtLeastEvery = 10min;
 constexpr auto kCheckCacheWithin = 1s;
 constexpr int kRoundTripsToCheckCache = 10;
 constexpr size_t kInosPerMessage = 10'000;
-constexpr FormatVersion kExpiryVersion = 8;
 
 void in_pieces(const std::vector<Ino>& inos, auto visit) {
   for (size_t at = 0; at < inos.size(); at += kInosPerMessage) {
@@ -33,11 +32,8 @@ void in_pieces(const std::vector<Ino>& inos, auto visit) {
 Time steady_time() { return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count(); }
 
 WarningRelay::Driver driver_for_warnings(asio::io_context& io, Router& router) {
-  return {.tell =
-              [&router](VolumeId volume, const ToServer& message) {
-                Link& link = router.link(volume);
-                if (link.version() >= kWarningsVersion) link.tell(message);
-              },
+  return {.tell = [&router](VolumeId volume,
+                            const ToServer& message) { router.link(volume).tell(message); },
           .after =
               [&io](Time delay, const std::function<void()>& call) {
                 const auto timer =
@@ -223,9 +219,6 @@ Status Engine::on_welcome(const Welcome& welcome) {
     keep_open_every_ = often_enough;
   keep_open();
   observe_clock(welcome.clock);
-  const std::lock_guard lock(clocks_mutex_);
-  ignoring_expiry_.erase(volume);
-  if (welcome.version < kExpiryVersion) ignoring_expiry_.insert(volume);
   return {};
 }
 
@@ -293,7 +286,6 @@ void Engine::observe_clock(const std::optional<Date>& clock) {
 // Without a reading the batch has expired already, and its verdict brings one.
 std::optional<Date> Engine::clock_of(VolumeId volume) const {
   const std::lock_guard lock(clocks_mutex_);
-  if (ignoring_expiry_.contains(volume)) return std::nullopt;
   const auto clock = clocks_.find(volume);
   return clock == clocks_.end() ? Date{} : clock->second.earliest(steady_time());
 }

@@ -117,11 +117,10 @@ class Engine {
   VolumeId groups_from_{};  // whose Welcome gave `user_` its groups
   Identity told_;           // the same groups, without the gaps that Identity::regroup leaves
   RemoteClock sequencer_clock_;
-  mutable std::mutex clocks_mutex_;  // for the next two
+  mutable std::mutex clocks_mutex_;  // for the next
   std::map<VolumeId, RemoteClock> clocks_;
-  std::set<VolumeId> ignoring_expiry_;  // whose servers are of an older release
-  std::string owner_;                   // of the cache; empty until the first Welcome
-  HeldLocks held_locks_;                // outlives the router, whose batches may hold up jobs
+  std::string owner_;     // of the cache; empty until the first Welcome
+  HeldLocks held_locks_;  // outlives the router, whose batches may hold up jobs
   EarlierWrites earlier_writes_;
   ClosedFiles closed_files_;
   JobDeadlines job_deadlines_;

@@ -17,11 +17,6 @@
 namespace ahead::client {
 namespace {
 
-bool can_move_locks(const Router& router, const Link& root) {
-  constexpr FormatVersion kTakeOverVersion = 9;
-  return root.version() >= kTakeOverVersion && !router.has_met_older_than(kTakeOverVersion);
-}
-
 constexpr uint64_t kJobInos = 16 * 1024;
 constexpr size_t kQuestionBytes = 8 * kKiB;  // about the most that the engine keeps for one
 constexpr size_t kMutationBytes = 256;       // that may be noted of one until its verdict
@@ -207,8 +202,7 @@ void JobServer::share_undo() {
 }
 
 void JobServer::handle(const JobPtr& job, JobHello hello) {
-  // An older job never says what it has closed, so watchers would hear no close of its files.
-  const bool rejoins = hello.former_stream && hello.version >= 101 * kClosesVersion;
+  const bool rejoins = hello.former_stream && hello.version >= 101 * kOldestVersion;
   const bool is_served =
       rejoins ? has_our_layout(hello.version) : hello.version == kLocalProtocolVersion;
   if (!is_served || std::exchange(job->greeted, true)) {
@@ -266,8 +260,6 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .lease_reader = static_cast<uint16_t>(job->lease_reader),
                           .boot_time = boot_time(),
                           .groups_generation = engine_.groups_generation(),
-                          .cannot_fence = engine_.router().has_met_older_than(kFenceStreamVersion),
-                          .cannot_move_locks = !can_move_locks(engine_.router(), link),
                           .has_no_holds = !clock_keeps_running_,
                           .exit_ticket = ExitTable::exit_file() ? ticket : 0,
                           .cluster = link.cluster(),
@@ -544,10 +536,6 @@ void JobServer::handle(const JobPtr& tool, AskServers ask) {
   if (const auto* fence = std::get_if<FenceStream>(&ask.question);
       fence && (fence->stream != tool->hello.former_stream || may_send_more(fence->stream)))
     return send(*tool, JobRefused{"not the job's former stream"});
-  if (!std::holds_alternative<ReportReads>(ask.question) && engine_.link().version() < 7) {
-    return send(*tool,
-                JobRefused{"the servers were of an older release when this client connected"});
-  }
   // A clone or an export comes after what the mount had taken for that volume when it began.
   for (auto& [file, writes] : unsaved_writes_) {
     if (writes.front().serial > tool->earlier_writes ||

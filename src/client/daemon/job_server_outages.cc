@@ -88,8 +88,7 @@ void JobServer::recover_temp_folder(StreamId stream, const SeenPlace& place, uns
 
 // A job that has been cut off may ask the next daemon which of its batches were saved.
 void JobServer::forget_stream(StreamId stream) {
-  if (cut_off_.erase(stream) == 0 || engine_.router().has_met_older_than(kFenceStreamVersion))
-    return engine_.router().end_stream(stream);
+  if (cut_off_.erase(stream) == 0) return engine_.router().end_stream(stream);
   for (const auto& [volume, points] : engine_.router().seen())
     engine_.router().ask(FenceStream{root_of(volume), stream}, Lane::urgent, [](const Reply&) {});
 }

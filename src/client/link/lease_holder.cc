@@ -24,7 +24,7 @@ void LeaseHolder::welcomed(SessionId session, const Welcome& welcome) {
   forget_all();
   session_ = session;
   user_ = welcome.user;
-  is_available_ = welcome.version >= kLeasesVersion;
+  is_available_ = true;
   welcomed_at_ = last_renewed_ = next_asking_time();
   open_takes_ = 0;
 }

@@ -123,7 +123,7 @@ void Link::keep_open(std::vector<Ino> inos) {
 }
 
 void Link::tell_of_closes(std::span<const ClosedFile> files) {
-  while (!files.empty() && version() >= kClosesVersion) {
+  while (!files.empty()) {
     const std::span part = files.first(std::min(files.size(), kInodesKeptOpenAtOnce));
     tell(TellOfCloses{{part.begin(), part.end()}});
     files = files.subspan(part.size());
@@ -246,12 +246,6 @@ void Link::receive(Line& line, const std::string& bytes) {
                              timing_.note_past_reading(wall_time().count(), judgement.time_of_day);
     if (has_stepped && options_.on_timing) options_.on_timing();
     options_.on_fullness(options_.volume, judgement.is_full);
-    // An older sequencer drops what it does not know from the inodes of other volumes that it
-    // passes on, such as their access lists. Those are fetched from their own volume instead.
-    if (version_ < kHolesVersion) {
-      std::erase_if(judgement.facts.inodes,
-                    [this](const Inode& inode) { return volume_of(inode.ino) != options_.volume; });
-    }
     take(judgement);
   }
 }
@@ -313,7 +307,7 @@ void Link::on_pong(Line& line, const Pong& pong) {
 
 // Both change under a connection that lasts: by the upgrade of a follower, or its replacement.
 void Link::note_cluster(const Pong& pong) {
-  if (pong.version > version_) session_.raise_version(version_ = pong.version);
+  if (pong.version > version_) version_ = pong.version;
   // The sequencer leaves out a server that is silent just now, so only a new one is news.
   const auto is_known = [this](const std::string& member) {
     return std::ranges::count(options_.members, member) > 0;
@@ -353,7 +347,7 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   last_contact_ = Clock::now();
   reading_ = {};
   reading_.note(welcome.clock);
-  session_.connected(version_);
+  session_.connected();
 }
 
 Session::Deadlines Link::deadlines() {

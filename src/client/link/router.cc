@@ -341,10 +341,6 @@ size_t Router::open_batches() const {
   return sum([](const Link& link) { return link.session().open_batches(); });
 }
 
-bool Router::has_met_older_than(FormatVersion version) const {
-  return sum([&](const Link& link) { return link.version() != 0 && link.version() < version; }) > 0;
-}
-
 size_t Router::open_requests() const {
   return sum([](const Link& link) { return link.session().open_requests(); });
 }

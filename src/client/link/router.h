@@ -68,7 +68,6 @@ class Router {
   uint64_t bytes_received() const { return sum(&Link::bytes_received); }
   size_t open_batches() const;
   size_t open_requests() const;
-  bool has_met_older_than(FormatVersion version) const;
 
   // They are presented where the cache has none, for as long as any caller keeps the result.
   std::shared_ptr<ListedHandles> listed_handles();

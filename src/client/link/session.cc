@@ -273,8 +273,6 @@ void Session::send_request(uint64_t id) {
   const auto open = requests_.find(id);
   if (!connected_ || open == requests_.end()) return;
   const Request& request = open->second.request;
-  if (std::holds_alternative<FenceStream>(request.question) && version_ < kFenceStreamVersion)
-    return receive(Reply{.id = id, .error = EPROTONOSUPPORT});
   send_(to_server(request), Lane::urgent);
 }
 
@@ -285,8 +283,7 @@ void Session::receive(Reply reply) {
   requests_.extract(found).mapped().on_reply(std::move(reply));
 }
 
-void Session::connected(FormatVersion version) {
-  version_ = version;
+void Session::connected() {
   disconnected();
   connected_ = true;
   endings_sent_ = 0;

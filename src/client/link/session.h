@@ -70,8 +70,7 @@ class Session {
 
   // A server has sent a Welcome. Nothing more may be passed on from earlier connections.
   // A question that its version lacks fails with EPROTONOSUPPORT.
-  void connected(FormatVersion version = kNewestVersion);
-  void raise_version(FormatVersion version) { version_ = version; }
+  void connected();
   void disconnected();
   void receive(Judgement judgement);
   void receive(Reply reply);
@@ -164,7 +163,6 @@ class Session {
   DoubtsAbout doubts_about_;
   Deadlines deadlines_;
   bool connected_ = false;
-  FormatVersion version_ = 0;
   std::map<StreamId, Stream> streams_;
   std::vector<StreamId> held_back_;  // by kBulkWindowBytes
   size_t open_batches_ = 0;

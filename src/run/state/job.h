@@ -119,8 +119,7 @@ struct Settings {
   Policies policies;
   bool patches_code;
   bool is_shell;
-  bool cannot_move_locks;  // see JobWelcome
-  bool has_no_holds;       // likewise
+  bool has_no_holds;       // see JobWelcome
   bool checks_invariants;  // the dear ones, under --chaos: see supervisor/undo/invariants.h
   uint64_t index_bytes;
   LeaseReader lease_reader;  // 0 if the job may not use read leases

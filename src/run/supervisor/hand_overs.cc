@@ -18,9 +18,6 @@ bool move_locks_to_mount(const Description& description, int fd) {
                           is_flock ? JobsLocks::Kind::flock : JobsLocks::Kind::open_file};
     if (!description.locks[is_flock].taken || ::ioctl(fd, kTakeOverLocks, &locks) == 0) continue;
     if (errno == ENOTTY) return false;
-    // The client had not met this volume's servers when the job began: see lock_on_share().
-    if (errno == EINVAL)
-      abandon_job("a locked file is on servers of an older release; run the job again");
     abandon_job(system_error("cannot hand over a locked file").message);
   }
   return true;

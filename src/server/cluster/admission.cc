@@ -101,9 +101,7 @@ Admission judge_founding(const PeerView& view, bool runs_member) {
 
 LogPoint newest_store(const PeerView& view) {
   // The store of a lost volume has no root, and yet grows by an entry with each sequencer.
-  const auto has_root = [](const Report& server) {
-    return server.applied > 0 && (server.opened_at || server.newest_version < kLineageVersion);
-  };
+  const auto has_root = [](const Report& server) { return server.applied > 0 && server.opened_at; };
   // A member that was cut off may end with entries that a later leader of etcd has replaced with
   // saved ones. By Raft's rule, a log that ends in a later term has all that this one had
   // committed.

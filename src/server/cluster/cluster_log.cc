@@ -89,8 +89,8 @@ Result<Position> ClusterLog::confirmed_head() {
   return context_.peers.head();
 }
 
-// A new volume must not go without access lists until a server that is down or slow has opened it.
-// No server that is older than the group's version can start.
+// A new volume must not stay at the oldest version until a server that is down or slow has opened
+// it. No server that is older than the group's version can start.
 FormatVersion ClusterLog::common_version() const {
   const PeerView group = context_.group.view();
   return std::max(group.common_version(), group.self.cluster_version);

@@ -34,9 +34,7 @@ std::string name_of(ServerId id) { return concat("server-", id); }
 
 bool is_named(const Member& member) { return !is_numeric(etcd_peer_address(member.address)); }
 
-// An older server could not log it.
-FoundingId new_founding_id(const PeerView& view) {
-  if (view.common_version() < kLineageVersion) return FoundingId::none;
+FoundingId new_founding_id() {
   std::random_device random;
   return FoundingId{uint64_t{random()} << 32 | random() | 1};
 }
@@ -150,7 +148,7 @@ Status LocalMember::consult_peers(std::stop_token stop) {
     doubt_.clear();
     if (founding_) {
       // A founder may bring a store, from a backup or a single server. The others will copy it.
-      proposed_ = {new_founding_id(view), newest_store(view)};
+      proposed_ = {new_founding_id(), newest_store(view)};
       return {};
     }
     // Once the others have committed alone, nothing rests on what this member ever acknowledged.

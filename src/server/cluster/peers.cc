@@ -13,6 +13,9 @@
 namespace ahead::server::cluster {
 namespace {
 
+constexpr std::string_view kUpgradeAllAtOnce =
+    "stop every server of the share, upgrade them all, and start them again";
+
 constexpr int kTicksToFail = 8;
 // After a partition TCP would back off for minutes, where a new connection works at once.
 constexpr int kTicksToRedial = 8 * kTicksToFail;
@@ -242,6 +245,13 @@ void Peers::on_report(ServerId id, const Result<std::string>& body) {
   Peer& peer = peers_[id];
   auto report = body ? decode<Report>(*body) : std::nullopt;
   if (report && report->id != id) report.reset();
+  // It would stop at the first entry that we logged, since that raises the cluster's version.
+  if (report && report->newest_version < kOldestVersion) {
+    if (!peer.is_too_old)
+      log_error("server ", id, " runs version ", report->newest_version, ": ", kUpgradeAllAtOnce);
+    peer = {.link = peer.link, .tried = true, .is_too_old = true};
+    return find_sequencer();
+  }
   if (peer.report && !body) log_warning("lost server ", id, ": ", body.error().message);
   peer = {.link = peer.link, .stranger = report, .tried = true};
   if (report) consider_joining(*report);
@@ -273,8 +283,10 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
   uint64_t id = 0;
   Decoder{*bytes}(version, id);
   if (version < kOldestVersion || (!call && version > kNewestVersion)) {
-    const Error mismatch{EPROTO, concat("server ", config_.id, " speaks versions ", kOldestVersion,
-                                        " to ", kNewestVersion, ", not ", version)};
+    const Error mismatch{EPROTO,
+                         concat("server ", config_.id, " speaks versions ", kOldestVersion, " to ",
+                                kNewestVersion, ", not ", version, ": ",
+                                version < kOldestVersion ? kUpgradeAllAtOnce : "upgrade it")};
     return connection->send(encode(reply_with(id, mismatch)));
   }
   if (!call) return connection->close();

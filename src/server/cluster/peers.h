@@ -93,6 +93,7 @@ class Peers {
     std::optional<Report> stranger;  // in its place, if it is of another founding
     bool asked = false;
     bool tried = false;
+    bool is_too_old = false;  // for us to work with, and the log has said so
     // Silence is counted in this server's own ticks, so that its own pause is not the peer's.
     int silent_ticks = 0;
   };

@@ -239,14 +239,16 @@ void ConnectionHandler::decode_and_dispatch(const std::string& bytes, Ticket tic
   if (!caller_->is_server && is_from_a_volume(bytes)) return cut_off("it spoke as a volume");
   auto message = decode<ToServer>(bytes);
   // A Hello from outside the versions that we know may not decode, but each begins the same way.
-  constexpr FormatVersion kOldestClientVersion = 8;  // release 0.2.0's
   uint32_t kind = 0;
   FormatVersion version = 0;
   Decoder{bytes}(kind, version);
-  if (kind == 0 && (version < kOldestClientVersion || (version > kNewestVersion && !message))) {
+  if (kind == 0 && (version < kOldestVersion || (version > kNewestVersion && !message))) {
     return cut_off(
-        concat("the client speaks protocol ", version, " and the server ", kOldestClientVersion,
-               " to ", kNewestVersion, ": upgrade whichever is older"),
+        concat("the client speaks protocol ", version, " and the server ", kOldestVersion, " to ",
+               kNewestVersion,
+               version < kOldestVersion
+                   ? ": install the servers' release on the client, and restart its daemon"
+                   : ": upgrade every server first"),
         true);
   }
   if (!message) return cut_off("a message is malformed");

@@ -10,9 +10,7 @@ namespace ahead::server {
 
 void announce_closes(StateCache& state, const Caller& caller, const TellOfCloses& news) {
   constexpr size_t kMaxFoldersToldOfClose = 32;  // of those with a hard link to the file
-  if (news.files.size() > kInodesKeptOpenAtOnce ||
-      state.find(share_key())->cluster_version() < kClosesVersion)
-    return;
+  if (news.files.size() > kInodesKeptOpenAtOnce) return;
   Reach reach = reach_of(caller, state);
   Change change{.author = caller.session};
   for (const ClosedFile& file : news.files) {

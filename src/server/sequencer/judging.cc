@@ -108,8 +108,7 @@ Result<Sequencer::Next> Sequencer::run(Trial& trial) {
 
 bool Sequencer::must_await_turn(Trial& trial) {
   const std::optional<Date> now = backdating_.now();
-  // A client of an older release would not know what to do with a deferral.
-  if (!now || trial.caller.version < kLongWritesVersion) return false;
+  if (!now) return false;
   const std::vector<Ino>& files = trial.date_check.changed_files();
   if (trial.judgement.verdict.was_overtaken() && trial.batch.waits_for_turn)
     return change_turns_.line_up(trial.caller.user.uid, trial.batch, files, now->time);
@@ -285,9 +284,7 @@ void Sequencer::record(const Caller& caller, const Batch& batch, const Transacti
   auto& stream = state_.change(stream_key(batch.stream));
   if (!stream) stream = StreamRow{caller.user.uid, caller.session};
   stream->applied = batch.id;
-  keep_append_ends(
-      state_, *stream, batch,
-      caller.version >= kLongWritesVersion ? transaction.append_ends() : std::vector<uint64_t>());
+  keep_append_ends(state_, *stream, batch, transaction.append_ends());
   if (transaction.locked().empty()) return;
   std::erase_if(stream->locked, [&](Ino ino) { return transaction.locked().contains(ino); });
   for (const auto& [ino, held] : transaction.locked()) {

@@ -12,8 +12,6 @@ int LongWrites::admit(const Caller& caller, StreamId stream, const Mutation& mut
                       bool is_first) {
   const InodeRow& file = *state_.find(mutation.ino);
   const bool is_unfinished = mutation.has(Mutation::kUnfinished);
-  // A client of an older release would not know what to do with a deferral.
-  const bool can_wait = caller.version >= kLongWritesVersion;
 
   if (file.writer != stream) {
     if (const StreamRow* const own = is_unfinished || mutation.has(Mutation::kContinues)
@@ -26,19 +24,19 @@ int LongWrites::admit(const Caller& caller, StreamId stream, const Mutation& mut
     const StreamRow* const writer =
         file.writer == StreamId{} ? nullptr : state_.find(stream_key(file.writer));
     // Only a job names an author, and only a job can finish a write on another stream.
-    if (mutation.has(Mutation::kContinues) && can_wait && mutation.author != 0) {
+    if (mutation.has(Mutation::kContinues) && mutation.author != 0) {
       const bool takes_over = file.writer != StreamId{} &&
                               (!writer || (writer->fenced && writer->uid == caller.user.uid));
       if (!takes_over) return EIO;
-    } else if (writer && can_wait) {
+    } else if (writer) {
       if (wait_for_writer(file, stream)) return kDeferred;
       state_.change(stream_key(file.writer))->interrupted = mutation.ino;
     }
     // A batch that has just finished one write must pass, since the others are waiting for that.
-    if (can_wait && is_first && is_anothers_turn(stream, mutation)) return kDeferred;
+    if (is_first && is_anothers_turn(stream, mutation)) return kDeferred;
   }
 
-  const StreamId writer = is_unfinished && can_wait ? stream : StreamId{};
+  const StreamId writer = is_unfinished ? stream : StreamId{};
   if (file.writer != writer) state_.change(inode_key(mutation.ino))->writer = writer;
   return 0;
 }

@@ -40,8 +40,7 @@ std::optional<Ino> NumberLeases::grant(uint32_t uid, Time now) {
     return std::nullopt;
   }
   user.taken += last - share.leases;
-  if (share.cluster_version() >= kCountedNumbersVersion)
-    state_.change(numbers_taken_key(uid)) = NumbersTakenRow{user.taken};
+  state_.change(numbers_taken_key(uid)) = NumbersTakenRow{user.taken};
   state_.change(share_key())->leases = last;
   state_.change(lease_key(first * kLeaseInos)) = LeaseRow{uid, is_extent};
   state_.keep();
@@ -66,9 +65,7 @@ bool NumberLeases::adopt(std::span<const SignedLease> leases, uint32_t uid, Sess
     if (is_own || signature != signature_of(first, uid)) continue;
     if (row) return false;
     if (is_leased_to(state_, first, uid)) continue;
-    const bool keeps_session = state_.find(share_key())->cluster_version() >= kLineageVersion;
-    state_.change(lease_key(first)) =
-        LeaseRow{.uid = uid, .session = keeps_session ? session : SessionId{}};
+    state_.change(lease_key(first)) = LeaseRow{.uid = uid, .session = session};
     state_.keep();
   }
   return true;
@@ -93,7 +90,6 @@ bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid) {
 }
 
 void note_collected(StateCache& state, Ino ino) {
-  if (state.find(share_key())->cluster_version() < kCountedNumbersVersion) return;
   std::optional<UsedNumbersRow>& row = state.change(used_numbers_key(ino));
   (row ? *row : row.emplace()).add(ino);
 }

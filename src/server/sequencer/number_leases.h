@@ -63,7 +63,6 @@ void note_untraced_leases(StateCache& state);
 // For an inode that the batch in hand has made, once all its steps have passed. Likewise.
 void leap_if_untraced(StateCache& state, Ino ino);
 
-inline constexpr FormatVersion kCountedNumbersVersion = 8;
 // A stream's marks stay on its inodes when it ends, and colleagues may then lease those. So the
 // marks must count for nothing if its number comes back. The first makes a tentative change.
 void note_ended(StateCache& state, StreamId stream);

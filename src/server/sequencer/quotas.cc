@@ -23,7 +23,7 @@ UsageRow& change_usage(StateCache& state, QuotaId id) {
 
 void begin_counting_usage(StateCache& state) {
   const ShareRow* const share = state.find(share_key());
-  if (!share || share->cluster_version() < 7 || state.find(usage_key(QuotaId::volume))) return;
+  if (!share || state.find(usage_key(QuotaId::volume))) return;
   const InodeRow* const root = state.find(root_of(share->volume));
   change_usage(state, QuotaId::volume).counts = !root || root->inode.size == 0;
   state.keep();

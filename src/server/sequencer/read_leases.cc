@@ -100,7 +100,6 @@ void ReadLeases::expire() {
 
 void ReadLeases::handle(const std::shared_ptr<Caller>& caller, const KeepLeases& request,
                         const Respond& respond) {
-  if (caller->version < kLeasesVersion) return;
   Holder& holder = holders_[caller.get()];
   holder.caller = caller;
   holder.party = party_of(*caller);

@@ -45,26 +45,20 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
     state_.keep();
   }
   if (const LineageRow* const lineage = state_.find(lineage_key())) lineage_ = *lineage;
-  // A founding gets an id only if every server understands that.
-  if (options.founding != FoundingId::none &&
-      state_.find(share_key())->cluster_version() < kLineageVersion) {
-    state_.change(share_key())->raised_to = kLineageVersion;
-    state_.keep();
-  }
   if (options.last > 0 && options.founding != FoundingId::none &&
       options.founding != lineage_.founding)
     begin_founding(state_, number_leases_, options.holds_revocations);
+  raise_version(kOldestVersion);  // of a store that an earlier release left
   wall_turns_.number_from(static_cast<uint64_t>(options.epoch));
   if (options.table)
     manage_volumes(state_, {WriteVolumeTable{*options.table, true}}, time_of_day_, true);
+  begin_counting_usage(state_);
   log_term();
 }
 
 void Sequencer::log_term() {
   std::vector<LineageRow::Term>& terms = lineage_.terms;
   if (options_.term == TermId{} || (!terms.empty() && terms.back().id == options_.term)) return;
-  const ShareRow* const share = state_.find(share_key());
-  if (!share || share->cluster_version() < kLineageVersion) return;
   // The row names its own entry, so it must not spill into the next.
   if (state_.open_bytes() > kEntryTargetBytes / 2) state_.close_entry();
   if (terms.size() == kMaxRememberedTerms) terms.erase(terms.begin());
@@ -77,11 +71,11 @@ void Sequencer::log_term() {
 
 void Sequencer::found_share() {
   ShareRow& share = state_.change(share_key()).emplace(ShareRow{options_.cluster});
+  share.raised_to = kOldestVersion;
   if (options_.volume == VolumeId::root) {
     state_.change(inode_key(Ino::root)).emplace().inode = options_.root;
   } else {  // it gets its root from AnchorVolume
     share.volume = options_.volume;
-    share.raised_to = kVolumesVersion;
   }
   state_.keep();
 }
@@ -95,7 +89,7 @@ void Sequencer::take_office(Clock::time_point now) {
   const Clock::time_point leased_until = read_leases_.inherit();
   timestamps_.distrust_until(leased_until);
   // Holds are waited out in front of the log instead, so that the backlog of a failover is judged
-  // meanwhile. A predecessor at version 6 may have granted the 10 ms read leases of that version.
+  // meanwhile.
   const Clock::time_point held_until =
       now +
       std::chrono::nanoseconds(options_.last > 0 ? Reservations::kLongestHold : 10 * kMillisecond);
@@ -231,7 +225,6 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   caller->handles->set_secret(share->secret);
   const bool shows_root = root && reach_of(*caller, state_).reaches(*root);
   caller->own_version = hello.version;
-  caller->version = std::min(hello.version, share->cluster_version());
   return Welcome{
       .cluster = share->cluster,
       .epoch = epoch_for_clients(options_.generation, options_.epoch),
@@ -239,16 +232,10 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
       .root = shows_root ? judged_for(caller->user, *root) : Inode{.ino = root_of(options_.volume)},
       .lock_lease = options_.lock_lease,
       .orphan_grace = options_.orphan_grace,
-      .version = caller->version,
-      .clock = clock_for(*caller),
+      .version = std::min(hello.version, share->cluster_version()),
+      .clock = backdating_.now(),
       .has_gone_back =
           !std::ranges::all_of(hello.seen, std::bind_front(&Sequencer::is_in_history, this))};
-}
-
-// An older server, which could take over, would pass a dated batch without looking at its date.
-std::optional<Date> Sequencer::clock_for(const Caller& caller) const {
-  constexpr FormatVersion kBackdatingVersion = 7;
-  return caller.version >= kBackdatingVersion ? backdating_.now() : std::nullopt;
 }
 
 ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) {
@@ -270,10 +257,6 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
       kMaxStreamsPerSession)
     return refuse("too many guards");
 
-  // An upgrade may have ended since it connected.
-  if (caller.version < std::min(caller.own_version, kNewestVersion))
-    caller.version = std::min(caller.own_version, state_.find(share_key())->cluster_version());
-
   const StreamRow* const stream = state_.find(stream_key(batch.stream));
   // For a lease that was adopted before version 8, whose row has no session.
   if (stream && stream->session != caller.session && !batch.leases.empty())
@@ -284,7 +267,7 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
   Judgement judgement{.verdict = {batch.stream, batch.id, Outcome::passed},
                       .busy = busy_,
                       .attempt = batch.attempt()};
-  judgement.verdict.clock = clock_for(caller);
+  judgement.verdict.clock = backdating_.now();
   judgement.is_full = disk_full_;
   if (options_.volume == VolumeId::root) judgement.time_of_day = time_of_day_;
   if (batch.id <= applied) {
@@ -393,15 +376,10 @@ void Sequencer::raise_version(FormatVersion common) {
   const ShareRow* const share = state_.find(share_key());
   if (share && common > share->cluster_version()) {
     log_info("every server understands version ", common, ", so the cluster moves to it");
-    // A store that is younger than an orphan's grace has collected nothing.
-    if (share->cluster_version() < kUntracedLeasesVersion && common >= kUntracedLeasesVersion &&
-        (options_.last > 0 || now_ >= options_.orphan_grace))
-      note_untraced_leases(state_);
+    if (share->cluster_version() < kUntracedLeasesVersion) note_untraced_leases(state_);
     state_.change(share_key())->raised_to = common;
     state_.keep();
   }
-  log_term();
-  begin_counting_usage(state_);
 }
 
 void Sequencer::tick(Time elapsed, bool disk_full) {

@@ -217,7 +217,6 @@ class Sequencer {
   void log_term();
   ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
   ToClient judge(Caller& caller, const Batch& batch, Attempt& attempt);
-  std::optional<Date> clock_for(const Caller& caller) const;
   Status try_when_admitted(Caller& caller, const Batch& batch, Judgement& judgement,
                            Attempt& attempt);
   void answer_request(const std::shared_ptr<Caller>& caller, const Request& request,

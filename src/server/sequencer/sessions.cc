@@ -8,8 +8,6 @@ namespace ahead::server {
 namespace {
 
 constexpr Time kTimeToReconnect = 3 * kSecond;
-// An older sequencer would leave a StreamRow::silent_for standing when its client came back.
-constexpr FormatVersion kNotedSilenceVersion = 12;
 // Of a user's sessions that have been gone for a lock's lease.
 constexpr size_t kMostAbandonedStreams = kMaxStreamsPerUser / 4;
 
@@ -178,8 +176,6 @@ void Sessions::find_silent(Time now) {
 }
 
 void Sessions::forget_surplus() {
-  // Before that, the log does not note which streams have ended.
-  if (state_.find(share_key())->cluster_version() < kCountedNumbersVersion) return;
   std::map<uint32_t, std::vector<const Session*>> abandoned;
   for (const auto& [id, session] : sessions_) {
     if (!session.caller && session.lapsed && streams_of(id.first) > kMostAbandonedStreams)
@@ -200,7 +196,6 @@ void Sessions::forget_surplus() {
 }
 
 void Sessions::note_silence(Session& session, Time silence, size_t& budget) {
-  if (state_.find(share_key())->cluster_version() < kNotedSilenceVersion) return;
   for (const StreamId stream : session.streams) {
     if (budget == 0) return;
     const StreamRow* const row = state_.find(stream_key(stream));

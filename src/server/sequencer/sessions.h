@@ -37,7 +37,7 @@ struct Caller {
   SessionId session{};
   uint64_t connection = 0;
   // The newest that it understands, and the newest that the whole cluster does too.
-  FormatVersion own_version = 0, version = 0;
+  FormatVersion own_version = 0;
   Time setback = 0, share_clock_ahead = 0;  // as in its Hello
   bool current = false;  // it has been welcomed, and has been neither replaced nor refused
   Time heard = 0;

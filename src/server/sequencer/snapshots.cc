@@ -43,16 +43,10 @@ Snapshots::Snapshots(StateCache& state, Ino root, std::function<void(const Chang
 }
 
 void Snapshots::leave_mark(SnapshotRow& row) {
-  if (state_.find(share_key())->cluster_version() < kDifferencesVersion) return;
   const LineageRow* const lineage = state_.find(lineage_key());
   if (lineage && !lineage->terms.empty()) row.term = lineage->terms.back().id;
   state_.change(snapshot_mark_key(row.id)) = row.mark();
   state_.set_last_marked_snapshot(row.id);
-}
-
-bool Snapshots::is_supported() {
-  const ShareRow* const share = state_.find(share_key());
-  return share && share->cluster_version() >= 7;
 }
 
 SnapshotPlanRow& Snapshots::change_plan() {
@@ -74,7 +68,6 @@ std::optional<SnapshotSlot> Snapshots::free_slot() {
 }
 
 int Snapshots::create(const CreateSnapshot& order, const std::string& schedule) {
-  if (!is_supported()) return EPROTO;
   if (const int error = check_name(order.name)) return error;
   if (order.lifetime < 0 || order.lifetime > INT64_MAX - now_) return EINVAL;
   for (const Known& known : all_) {
@@ -198,7 +191,6 @@ int Snapshots::remove(const DeleteSnapshot& order) {
 }
 
 int Snapshots::set_schedule(const ScheduleSnapshots& order) {
-  if (!is_supported()) return EPROTO;
   SnapshotSchedule wanted = order.schedule;
   if (check_name(wanted.name) != 0 || wanted.name.size() > kMaxScheduleName) return EINVAL;
   if (wanted.keep > 0 && (wanted.every < kSecond || wanted.every % kSecond != 0)) return EINVAL;

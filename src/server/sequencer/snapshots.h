@@ -43,7 +43,6 @@ class Snapshots {
     Position written = 0;
   };
 
-  bool is_supported();
   std::optional<SnapshotSlot> free_slot();
   void leave_mark(SnapshotRow& row);
   int make_folder();

@@ -68,7 +68,6 @@ Reply obey(StateCache& state, const WriteVolumeTable& order, Time now, bool may_
   if (share.volume != VolumeId::root || order.table.volumes.size() > kMaxVolumes) {
     return {.error = EINVAL};
   }
-  if (share.cluster_version() < kVolumesVersion) return {.error = EPROTONOSUPPORT};
   const VolumeTable* const present = state.find(volume_table_key());
   VolumeTable table = order.table;
   if (present) table.restore_dropped(*present);
@@ -97,7 +96,6 @@ Reply obey(StateCache& state, const WriteVolumeTable& order, Time now, bool may_
 
 Reply obey(StateCache& state, const PinFolders& order) {
   const ShareRow share = *state.find(share_key());
-  if (share.cluster_version() < kVolumesVersion) return {.error = EPROTONOSUPPORT};
   if (in_snapshot(order.folder)) return {.error = EROFS};
   Inheritance inheritance{static_cast<uint64_t>(share.cluster), share.secret, share.key_generation};
   for (Ino at = order.folder;; at = inheritance.above.back().inode.parent) {
@@ -201,7 +199,6 @@ Reply obey(StateCache& state, const UpdateGhost& order) {
 
 Reply obey(StateCache& state, const NameGhost& order) {
   const ShareRow& share = *state.find(share_key());
-  if (share.cluster_version() < kVolumeNamesVersion) return {.error = EPROTONOSUPPORT};
   if (order.number < share.namings) return {.error = ECANCELED};
   // The volume that holds the name itself is told only the number.
   if (order.folder == Ino::none) {
@@ -231,8 +228,6 @@ Reply obey(StateCache& state, const UnpinFolder& order) {
 }
 
 Reply obey(StateCache& state, const MarkNameless& order) {
-  if (state.find(share_key())->cluster_version() < kNamelessVersion)
-    return {.error = EPROTONOSUPPORT};
   state.change(share_key())->is_nameless = order.is_nameless;
   state.keep();
   return {};

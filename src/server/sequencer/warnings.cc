@@ -26,7 +26,6 @@ Warnings::Listener* Warnings::find(const Caller& caller, StreamId stream) {
 }
 
 void Warnings::ask(const std::shared_ptr<Caller>& caller, const AskWarnings& wish) {
-  if (caller->version < kWarningsVersion) return;
   const JobId id{caller->user.uid, wish.stream};
   if (Listener* const earlier = find(*caller, wish.stream); earlier && earlier->caller != caller)
     remove(*earlier);

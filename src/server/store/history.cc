@@ -25,17 +25,11 @@ std::string live_key_of(std::string_view key) {
   return std::string(KeyBytes(table_of(key), static_cast<uint64_t>(live))).append(rest_of(key));
 }
 
-// Before that, an older server could give the same file with a lower version.
-bool shows_ids(const State& state) {
-  const std::optional<ShareRow> share = state.get(share_key());
-  return share && share->cluster_version() >= 8;
-}
-
 // One snapshot of a state.
 class View {
  public:
   View(const State& state, const SnapshotRow& snapshot)
-      : state_(state), id_(snapshot.id), slot_(snapshot.slot), shows_id_(shows_ids(state)) {}
+      : state_(state), id_(snapshot.id), slot_(snapshot.slot) {}
 
   // The live row is read first. If it changes meanwhile, its old value is in the history by then.
   template <class Row>
@@ -110,10 +104,8 @@ class View {
       for (Home& home : row.homes) home.folder = in_slot(slot_, home.folder);
     }
     inode.ino = in_slot(slot_, inode.ino);
-    if (shows_id_) {
-      inode.version += Version{id_} << kSnapshotIdShift;
-      inode.access_version += Version{id_} << kSnapshotIdShift;
-    }
+    inode.version += Version{id_} << kSnapshotIdShift;
+    inode.access_version += Version{id_} << kSnapshotIdShift;
     // The rest is the sequencer's notes on the live file, which it would try to keep up to date.
     return encode(InodeRow{.inode = inode,
                            .changed_by = row.changed_by,
@@ -135,7 +127,6 @@ class View {
   const State& state_;
   const SnapshotId id_;
   const SnapshotSlot slot_;
-  const bool shows_id_;
 };
 
 std::optional<View> view_for(const State& state, std::string_view key) {

@@ -54,7 +54,7 @@ enum class Table : char {
 };
 
 struct ShareRow {
-  FormatVersion cluster_version() const { return std::max(raised_to, kFirstNegotiatedVersion); }
+  FormatVersion cluster_version() const { return std::max(raised_to, kOldestStoredVersion); }
 
   ClusterId cluster{};
   uint64_t leases = 0;  // how many have been given
@@ -118,8 +118,6 @@ struct Home {
   AHEAD_ADDED_FIELDS(named_before)
 };
 
-// From this version on, rows may have that member, and FormerNames.
-inline constexpr FormatVersion kNamesApartVersion = 12;
 inline constexpr size_t kMaxFormerNames = 16;
 
 // A name that was removed while its inode had others. For those who knew only this one, the inode

@@ -36,10 +36,10 @@ void add_in_order(std::vector<Row>& rows, const Database& database, rocksdb::Wri
 // An older program would drop the members that it does not know from each row that it changed.
 Status check_cluster_version(const ShareRow& share) {
   const FormatVersion version = share.cluster_version();
-  if (version >= kOldestVersion && version <= kNewestVersion) return {};
-  return Error{EPROTO,
-               concat("the cluster is at version ", version, ", and this program handles ",
-                      kOldestVersion, " to ", kNewestVersion, ": install a release that does")};
+  if (version >= kOldestStoredVersion && version <= kNewestVersion) return {};
+  return Error{EPROTO, concat("the cluster is at version ", version, ", and this program handles ",
+                              kOldestStoredVersion, " to ", kNewestVersion,
+                              ": install a release that does")};
 }
 
 // Drops the stretches that end before the chunk, since chunks are asked for in order.

@@ -104,12 +104,6 @@ std::string Inquiry::prove_table(const VolumeTable& table, GroupId silent) {
 
 std::string Inquiry::prove_ghosts(const VolumeTable& table, WallKeeper& keeper) {
   std::string awaited;
-  // The sequencer of a release that does not say its version cannot be asked for the root volume's
-  // folders, and must be able to run beside this one during an upgrade.
-  const auto can_answer = [this](VolumeId above) {
-    const auto heard = sequencers_heard_.find(above);
-    return heard == sequencers_heard_.end() || heard->second.newest_version != 0;
-  };
   for (const VolumeEntry& volume : table.volumes) {
     if (!doubts_ghosts_of(volume.id)) continue;
     const auto knows_of_deletion = [&] {
@@ -122,7 +116,7 @@ std::string Inquiry::prove_ghosts(const VolumeTable& table, WallKeeper& keeper) 
       continue;
     }
     const auto differs = [&](Ino folder) {
-      return can_answer(volume_of(folder)) && !keeper.is_ghost_true(volume, folder, find_resident_);
+      return !keeper.is_ghost_true(volume, folder, find_resident_);
     };
     const auto folder = volume.group == premises_.config.group
                             ? std::ranges::find_if(volume.above, differs)

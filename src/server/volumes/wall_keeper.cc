@@ -178,8 +178,7 @@ bool WallKeeper::compare_ghost(const Resident& volume, Ino folder,
     if (server.office() == Epoch::none) return Status();
     const auto state = store.snapshot();
     change = state->get(wall_change_key()).value_or(WallChange{});
-    if (state->get(share_key()).value_or(ShareRow{}).cluster_version() >= kGhostChecksVersion)
-      row = state->get(inode_key(folder));
+    row = state->get(inode_key(folder));
     return Status();
   });
   if (!row || row->newest_below == VolumeId::root || change.stage != Stage::over) return true;

@@ -246,8 +246,7 @@ Result<Survey> find_group(const Arguments& arguments, const Roster& roster, Grou
 Result<ServerId> reserve_number(const Arguments& arguments, client::DirectLink& root,
                                 const Roster& roster, GroupId group) {
   auto id = roster.first_unused();
-  if (!id || roster.table().version == 0 || root.welcome().version < kServerNumbersVersion)
-    return id;
+  if (!id || roster.table().version == 0) return id;
   AHEAD_TRY(change_volume_table(arguments, root, [&](VolumeTable& table) {
     roster.write_into(table);
     for (const GroupEntry& entry : table.groups) {
@@ -412,9 +411,9 @@ Status add_group(const Arguments& arguments) {
     // The servers of a group that the table has forgotten still answer to its number.
     if (!groups->empty()) now.last_group = std::max(now.last_group, groups->rbegin()->first);
     added.id = ++now.last_group;
-    if (std::random_device random; (*link)->welcome().version >= kGroupIdentityVersion)
-      added.identity = std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(random);
-    added.numbers.resize((*link)->welcome().version >= kServerNumbersVersion ? given->size() : 0);
+    std::random_device random;
+    added.identity = std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(random);
+    added.numbers.resize(given->size());
     std::iota(added.numbers.begin(), added.numbers.end(), *first);
     now.groups.push_back(added);
     return {};

@@ -227,25 +227,6 @@ std::set<uint32_t> uids_to_bar(const std::string& name, const std::vector<Issued
   return uids;
 }
 
-// An older server stores uid:NUMBER as a name like any other, and heeds it once it is upgraded.
-Status check_hosts_are_barred(const Arguments& arguments, client::DirectLink& root) {
-  constexpr FormatVersion kBarredUidsVersion = 12;
-  const auto table = read_volume_table(arguments, root);
-  AHEAD_TRY(table);
-  std::set<GroupId> older;
-  for (const VolumeEntry& volume : table->volumes) {
-    if (!table->find_group(volume.group) || older.contains(volume.group)) continue;
-    const auto link = reach_as_administrator(arguments, volume.id);
-    AHEAD_TRY(link);
-    if ((*link)->welcome().version < kBarredUidsVersion) older.insert(volume.group);
-  }
-  if (older.empty() && root.welcome().version >= kBarredUidsVersion) return {};
-  std::string groups;
-  for (const GroupId group : older)
-    groups += concat(groups.empty() ? " of" : " and", " group ", group);
-  return Error{EPROTO, "upgrade every server" + groups + ", and run this again"};
-}
-
 Status revoke(const Arguments& arguments) {
   const std::string word = arguments.text("NAME"), authority = authority_of(arguments);
   auto listed = read_register(authority);
@@ -304,23 +285,14 @@ Status revoke(const Arguments& arguments) {
   // A client that is cut off has not heard, and goes on using its read leases until their term
   // ends.
   std::this_thread::sleep_for(std::chrono::nanoseconds(kLeaseTermNanoseconds));
-  const auto bars_uid = [](const Revoke& order) { return uid_named_by(order.name).has_value(); };
-  const Status heeded = std::ranges::any_of(orders, bars_uid)
-                            ? check_hosts_are_barred(arguments, **servers)
-                            : Status();
   for (const Revoke& order : orders) {
     if (order.name.empty()) {
       std::cout << "Revoked certificate " << word << ".\n";
     } else if (const auto barred = uid_named_by(order.name)) {
-      if (heeded)
-        std::cout << "No shared host or gateway may act for uid " << *barred << " any more.\n";
+      std::cout << "No shared host or gateway may act for uid " << *barred << " any more.\n";
     } else {
       std::cout << "Revoked every certificate of " << word << "'s, wherever it was issued.\n";
     }
-  }
-  if (!heeded) {
-    return Error{heeded.error().code, "shared hosts and gateways may still act for " + word + ": " +
-                                          heeded.error().message};
   }
   return {};
 }

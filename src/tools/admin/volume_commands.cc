@@ -214,8 +214,6 @@ Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
     return Error{
         EEXIST, "/" + volume.path + " is " + kVolumeIsLost + "; to give its files up, add --empty"};
   }
-  if (!is_lost && (*own)->welcome().version < kLineageVersion)
-    return Error{EPROTONOSUPPORT, "upgrade every server first"};
   AHEAD_TRY(check_whole(arguments, *site));
   if (is_lost) AHEAD_TRY(tell_restore_of_loss(**link, volume.id, true));
   const auto note_above = [&](const std::vector<Ino>& above) {

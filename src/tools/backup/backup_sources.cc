@@ -133,12 +133,11 @@ Status BackupSource::check(client::DirectLink& servers) {
         EBUSY,
         "the share is half restored: run `ahead restore` again, or to give that up, remove " +
             *progress};
-  if (is_cluster_folder(arguments_) || servers.welcome().version < 7) return {};
+  if (is_cluster_folder(arguments_)) return {};
   return assign(report_, list_snapshots(servers));
 }
 
 Result<VolumeSnapshot> BackupSource::find_or_take(client::DirectLink& servers, uint64_t token) {
-  if (servers.welcome().version < 7) return Error{EPROTO, "that needs every server to be upgraded"};
   if (arguments_.has("--snapshot")) return find_snapshot(servers, arguments_.text("--snapshot"));
   if (!own_name_.empty()) return await_snapshot(servers, own_name_);
   if (is_cluster_folder(arguments_)) {

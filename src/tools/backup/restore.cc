@@ -185,7 +185,7 @@ class ShareRestore {
     const auto root = reach_as_administrator(arguments_);
     AHEAD_TRY(root);
     AHEAD_TRY(change_volume_table(arguments_, **root, [&](VolumeTable& now) {
-      if (are_all_restored || (*root)->welcome().version < kReservedNumbersVersion) {
+      if (are_all_restored) {
         add_vacancies(now, static_cast<size_t>(last) + 1);
       } else {
         now.last_reserved = std::max(now.last_reserved, last);

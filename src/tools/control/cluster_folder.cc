@@ -175,23 +175,15 @@ Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(
 }
 
 Result<std::unique_ptr<client::DirectLink>> reach_volume(const Arguments& arguments) {
-  // A new cluster moves to the newest version a moment after its servers have met.
-  constexpr int kTries = 20;
-  for (int tries = 1;; tries++, std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
-    auto servers = reach_as_administrator(arguments);
-    AHEAD_TRY(servers);
-    if ((*servers)->welcome().version >= 7) {
-      const auto volume = volume_at(arguments, **servers, arguments.text("PATH"));
-      AHEAD_TRY(volume);
-      if (volume->id == VolumeId::root) return servers;
-      auto own = reach_as_administrator(arguments, volume->id);
-      if (own && is_cluster_folder(arguments) && !(*own)->welcome().root.is_folder())
-        return Error{ENOENT, "/" + volume->path + " is " + kVolumeIsLost};
-      return own;
-    }
-    if (tries < kTries) continue;
-    return Error{EPROTO, "that needs every server to be upgraded: see `ahead cluster status`"};
-  }
+  auto servers = reach_as_administrator(arguments);
+  AHEAD_TRY(servers);
+  const auto volume = volume_at(arguments, **servers, arguments.text("PATH"));
+  AHEAD_TRY(volume);
+  if (volume->id == VolumeId::root) return servers;
+  auto own = reach_as_administrator(arguments, volume->id);
+  if (own && is_cluster_folder(arguments) && !(*own)->welcome().root.is_folder())
+    return Error{ENOENT, "/" + volume->path + " is " + kVolumeIsLost};
+  return own;
 }
 
 }  // namespace ahead::tools

@@ -7,7 +7,6 @@ namespace ahead::tools {
 
 Result<Roster> Roster::take(const Arguments& arguments, client::DirectLink& root) {
   Roster roster;
-  roster.table_holds_numbers_ = root.welcome().version >= kServerNumbersVersion;
   AHEAD_TRY(assign(roster.table_, read_volume_table(arguments, root)));
   auto revoked = root.ask(ListRevocations{});
   AHEAD_TRY(revoked);
@@ -93,7 +92,6 @@ void Roster::write_into(VolumeTable& table) const {
     if (order.is_of_server() && !is_revoked(order.serial)) continue;
     if (std::ranges::count(table.revocations, order) == 0) table.revocations.push_back(order);
   }
-  if (!table_holds_numbers_) return;
   for (GroupEntry& group : table.groups) {
     std::set<ServerId> numbers = numbers_of(group.id);
     numbers.insert(group.numbers.begin(), group.numbers.end());

@@ -35,7 +35,6 @@ class Roster {
   std::map<GroupId, std::set<ServerId>> numbers_;
   // Known to be in use, even if a restore by 0.2 has revoked the number by mistake.
   std::set<ServerId> members_;
-  bool table_holds_numbers_ = false;
 };
 
 // ENOENT if the group is a single server.

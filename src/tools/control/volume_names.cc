@@ -59,12 +59,12 @@ class Naming {
       AHEAD_TRY(check_no_name_is_changing(table, volume_.id));
       AHEAD_TRY(check(table));
       for (const VolumeId above : {VolumeId::root, volume_of(parent())})
-        AHEAD_TRY(check_version(above));
+        AHEAD_TRY(check_reachable(above));
       for (VolumeEntry& one : table.volumes) {
         if (!is_at_or_below(one, volume_.id)) continue;
         if (!one.is_attached)
           return Error{EBUSY, "/" + one.path + " is half made: run `ahead volume create` again"};
-        AHEAD_TRY(check_version(one.id));
+        AHEAD_TRY(check_reachable(one.id));
         one.namings += rise;
       }
       entry_in(table, volume_of(parent())).namings += rise;
@@ -134,14 +134,11 @@ class Naming {
     return told ? Status() : explained(told.error());
   }
 
-  // A new volume moves to the newest version a moment after its servers have met.
-  Status check_version(VolumeId volume) const {
-    for (int tries = 0; tries < 50; tries++, std::this_thread::sleep_for(100ms)) {
-      const auto link = reach_as_administrator(arguments_, volume);
-      AHEAD_TRY(link);
-      if ((*link)->welcome().version >= kVolumeNamesVersion) return {};
-    }
-    return Error{EPROTONOSUPPORT, "upgrade every server first"};
+  // Nothing is changed until every volume that is to hear of it has answered.
+  Status check_reachable(VolumeId volume) const {
+    const auto link = reach_as_administrator(arguments_, volume);
+    AHEAD_TRY(link);
+    return {};
   }
 
   Status tell_ghosts(const std::string& name, Ino leads_to) const {

@@ -6,7 +6,6 @@ namespace ahead::tools {
 
 Result<VolumeSettings> read_settings(client::DirectLink& link, VolumeId volume) {
   VolumeSettings settings{root_of(volume)};
-  if (link.welcome().version < 7) return settings;  // such a cluster has neither
   const auto quotas = link.ask(ListQuotas{settings.root});
   AHEAD_TRY(quotas);
   const auto snapshots = link.ask(ListSnapshots{settings.root});

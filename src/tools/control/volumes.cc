@@ -128,13 +128,9 @@ void leave_out_later_groups(const Arguments& arguments, std::vector<std::string>
 }  // namespace
 
 Result<VolumeTable> read_volume_table(const Arguments& arguments, client::DirectLink& root) {
-  VolumeTable table;
-  // An older server would take the question for a malformed message.
-  if (root.welcome().version >= kVolumesVersion) {
-    auto reply = root.ask(ManageVolumes{ReadVolumeTable{}});
-    AHEAD_TRY(reply);
-    table = std::move(reply->volumes).value_or(VolumeTable{});
-  }
+  auto reply = root.ask(ManageVolumes{ReadVolumeTable{}});
+  AHEAD_TRY(reply);
+  VolumeTable table = std::move(reply->volumes).value_or(VolumeTable{});
   auto servers = client_addresses(arguments);
   AHEAD_TRY(servers);
   if (table.version == 0) leave_out_later_groups(arguments, *servers);
@@ -144,11 +140,6 @@ Result<VolumeTable> read_volume_table(const Arguments& arguments, client::Direct
 
 Result<VolumeTable> change_volume_table(const Arguments& arguments, client::DirectLink& root,
                                         const std::function<Status(VolumeTable&)>& change) {
-  if (root.welcome().version < kVolumesVersion) {
-    return Error{EPROTONOSUPPORT,
-                 concat("volumes need version ", kVolumesVersion, ", and the cluster is at ",
-                        root.welcome().version, ": upgrade every server first")};
-  }
   for (const auto end = Clock::now() + 10s;;) {
     auto table = read_volume_table(arguments, root);
     AHEAD_TRY(table);
@@ -371,7 +362,6 @@ std::string joined(std::span<const std::string> names) {
 
 Result<VolumeTable> revoke_in_table(const Arguments& arguments, client::DirectLink& root,
                                     const std::vector<Revoke>& orders) {
-  if (root.welcome().version < kVolumesVersion) return VolumeTable{};
   return change_volume_table(arguments, root, [&](VolumeTable& now) {
     for (const Revoke& order : orders) {
       if (now.version > 0 && std::ranges::count(now.revocations, order) == 0)

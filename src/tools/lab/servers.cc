@@ -188,11 +188,6 @@ Status create_servers(const Lab& lab, const Authority& authority,
 Status announce_groups(const Lab& lab) {
   if (lab.groups == 1) return {};
   auto link = reach_as_administrator(arguments_for(lab));
-  // A new cluster takes a moment to reach the version that its servers have in common.
-  for (const auto end = Clock::now() + kElectionPatience;
-       link && (*link)->welcome().version < kVolumesVersion && Clock::now() < end;) {
-    link = reach_as_administrator(arguments_for(lab));
-  }
   AHEAD_TRY(link);
   AHEAD_TRY(change_volume_table(arguments_for(lab), **link, [&](VolumeTable& table) {
     table.groups.clear();

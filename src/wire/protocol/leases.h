@@ -10,8 +10,6 @@
 
 namespace ahead::inline wire {
 
-inline constexpr FormatVersion kLeasesVersion = 7;
-
 // How much of a folder is leased. Each includes the one before.
 enum class Cover : uint8_t {
   nothing,

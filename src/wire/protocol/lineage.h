@@ -16,9 +16,7 @@
 
 namespace ahead::inline wire {
 
-inline constexpr FormatVersion kLineageVersion = 8;
-
-// 0 stands for all the terms before kLineageVersion.
+// 0 stands for all the terms before version 8.
 enum class TermId : uint64_t {};
 
 // A saved entry of one volume's log.

@@ -74,10 +74,9 @@ struct JobWelcome {
   // If not 0, a second descriptor has come, of the LeaseUses, and this is the job's LeaseReader.
   uint16_t lease_reader = 0;
   Time boot_time = 0;  // the daemon's, which a job in another time namespace does not share
-  uint64_t groups_generation = 0;  // of `user`: see AssumedGroups
-  bool cannot_fence = false;       // the servers are too old for a FenceStream
-  bool cannot_move_locks = false;  // some are too old for Mutation::kTakeOver
-  bool has_no_holds = false;       // the clock may stand still, so no hold could be trusted
+  uint64_t groups_generation = 0;           // of `user`: see AssumedGroups
+  bool unused_1 = false, unused_2 = false;  // they keep the later members' tags
+  bool has_no_holds = false;  // the clock may stand still, so no hold could be trusted
   // If not 0, a last descriptor has come, of the exit file: see wire/local/exit_hold.h.
   uint64_t exit_ticket = 0;
   ClusterId cluster{};
@@ -85,8 +84,8 @@ struct JobWelcome {
 
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
                plain_programs, user_namespace, clock, lease_reader, boot_time)
-  AHEAD_ADDED_FIELDS(groups_generation, cannot_fence, cannot_move_locks, exit_ticket, cluster,
-                     has_gone_back, has_no_holds)
+  AHEAD_ADDED_FIELDS(groups_generation, unused_1, unused_2, exit_ticket, cluster, has_gone_back,
+                     has_no_holds)
 };
 
 // The job has a guarded $TMPDIR at this place: see wire/local/temp_folder.h. If it leaves it so,

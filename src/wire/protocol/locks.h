@@ -9,10 +9,9 @@
 
 namespace ahead::inline wire {
 
-// From this version on, a mount may keep a lock on a whole file under this owner, and grant its
-// programs' locks itself: see fuse/inode/kept_lock.h. Nobody is refused for it. They wait until it
-// has been exchanged for the locks that those programs hold.
-inline constexpr FormatVersion kKeptLocksVersion = 10;
+// A mount may keep a lock on a whole file under this owner, and grant its programs' locks itself:
+// see fuse/inode/kept_lock.h. Nobody is refused for it. They wait until it has been exchanged for
+// the locks that those programs hold.
 inline constexpr uint64_t kKeeper = UINT64_MAX;
 inline bool is_kept(const Lock& lock) { return lock.owner == kKeeper && !lock.flock; }
 

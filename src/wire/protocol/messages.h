@@ -201,8 +201,6 @@ struct PresentHandles {
   AHEAD_FIELDS(handles)
 };
 
-inline constexpr FormatVersion kClosesVersion = 12;
-
 // All of one client's writers have closed it, and what they wrote is saved.
 struct ClosedFile {
   Ino ino{};
@@ -213,7 +211,7 @@ struct ClosedFile {
   AHEAD_FIELDS(ino, content, folder, time)
 };
 
-// Of at most kInodesKeptOpenAtOnce files, from kClosesVersion on. Unanswered.
+// Of at most kInodesKeptOpenAtOnce files. Unanswered.
 struct TellOfCloses {
   std::vector<ClosedFile> files;
 

@@ -14,9 +14,6 @@ namespace ahead::inline wire {
 // Counts a volume's snapshots from 1. Unlike a slot, it is never used again.
 using SnapshotId = uint32_t;
 
-// From this one on, the servers can tell what has changed since a snapshot.
-inline constexpr FormatVersion kDifferencesVersion = 10;
-
 // Names a snapshot's moment, also once it has been deleted. Its id alone would not, since a volume
 // that goes back in time gives ids out again.
 struct SnapshotMark {
@@ -43,7 +40,7 @@ struct VolumeSnapshot {
   // One that `expires` also stays until sequencers have run for this much longer, since their time
   // of day may be wrong. Servers before version 8 leave it out.
   std::optional<Time> time_left;
-  TermId term{};  // of the sequencer that took it, from kDifferencesVersion on
+  TermId term{};  // of the sequencer that took it, from version 10 on
 
   AHEAD_FIELDS(id, slot, name, taken, expires, schedule, token, is_published)
   AHEAD_ADDED_FIELDS(time_left, term)

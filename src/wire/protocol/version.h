@@ -12,27 +12,12 @@ namespace ahead::inline wire {
 
 using FormatVersion = uint32_t;
 
-// The first that could be negotiated, in release 0.2. A store from 0.1 counts as being at it.
-inline constexpr FormatVersion kFirstNegotiatedVersion = 6;
-
-// This program works with peers, clients and stores of any version between these two.
-inline constexpr FormatVersion kOldestVersion = 6;
+// This program works with peers and clients of any version between these two.
+inline constexpr FormatVersion kOldestVersion = 12;
 inline constexpr FormatVersion kNewestVersion = 13;
 
-// From this one on, a write that takes several batches keeps other writers out, and the servers
-// remember where appends ended.
-inline constexpr FormatVersion kLongWritesVersion = 7;
-
-// From this one on, files may have access lists.
-inline constexpr FormatVersion kAccessListsVersion = 9;
-
-// From this one on, the servers answer a FenceStream.
-inline constexpr FormatVersion kFenceStreamVersion = 9;
-
-// From this one on, the servers count the holes of sparse files.
-inline constexpr FormatVersion kHolesVersion = 10;
-
-// From this one on, the table of volumes can reserve numbers beyond its end.
-inline constexpr FormatVersion kReservedNumbersVersion = 12;
+// It opens stores from this one on, and a sequencer raises them to kOldestVersion before it serves.
+// A store of release 0.1, which names no version, counts as being at it.
+inline constexpr FormatVersion kOldestStoredVersion = 6;
 
 }  // namespace ahead::inline wire

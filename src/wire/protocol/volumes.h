@@ -15,13 +15,6 @@
 
 namespace ahead::inline wire {
 
-inline constexpr FormatVersion kVolumesVersion = 7;
-inline constexpr FormatVersion kServerNumbersVersion = 8;
-inline constexpr FormatVersion kGhostChecksVersion = 8;
-inline constexpr FormatVersion kGroupIdentityVersion = 9;
-inline constexpr FormatVersion kVolumeNamesVersion = 10;  // they can be renamed and deleted
-inline constexpr FormatVersion kNamelessVersion = 12;
-
 // Counts from 1, and is never used twice. The first group holds the root volume.
 using GroupId = uint32_t;
 inline constexpr GroupId kFirstGroup = 1;
@@ -30,7 +23,7 @@ inline constexpr GroupId kFirstGroup = 1;
 struct GroupEntry {
   GroupId id = 0;
   std::vector<std::string> servers;  // "host:port", for clients
-  // Of every server that it has or had, from kServerNumbersVersion on. A copy of the cluster's
+  // Of every server that it has or had, from version 8 on. A copy of the cluster's
   // folder knows only those that it made.
   std::vector<uint32_t> numbers;
   // Random, and in each of its servers' server.toml; 0 if an earlier release added the group. Once

@@ -12,7 +12,6 @@
 
 namespace ahead::inline wire {
 
-inline constexpr FormatVersion kWarningsVersion = 10;
 inline constexpr size_t kMaxWarnedFacts = 1024;  // of one job; any further ones are ignored
 // A writer waits for this long at most until every warned job has sent its Mark.
 inline constexpr Time kLongestWarning = 350 * kMillisecond;

@@ -3,7 +3,6 @@ import contextlib
 import os
 import re
 import shlex
-import time
 
 import harness.lab
 from harness import BIN, ROOT, Job, ahead, eventually, local
@@ -99,14 +98,6 @@ def release(programs):
         yield
     finally:
         harness.lab.BIN = BIN
-
-
-def upgrade(lab, server):
-    """For a group of one."""
-    lab.server(server, "stop")
-    lab.server(server, "start")
-    eventually(lambda: "moves to it" in lab.logs()[f"server-{server}"].rsplit("--- started", 1)[-1])
-    time.sleep(1)
 
 
 RELEASES = ROOT / "tests/system/releases"

@@ -203,7 +203,7 @@ def test_a_batch_with_millions_of_tiny_items_is_refused_before_it_is_decoded(lab
         assert b"a message is too large" in connection.recv(1000)
 
 
-@pytest.mark.parametrize("version", [7, 99])
+@pytest.mark.parametrize("version", [7, 11, 99])
 def test_another_protocol_version_is_refused_by_name(lab, version):
     with connect(address_of(lab, 1), lab.client("client").folder / "credentials") as connection:
         connection.sendall(frame(b"\0%c whatever that version sends" % version))

@@ -4,18 +4,15 @@ import os
 import random
 import re
 import shutil
-import subprocess
 import tempfile
 from pathlib import Path
 
-import harness.lab
 import pytest
-from harness import BIN, Lab, ahead, eventually
+from harness import ahead, eventually
 from harness.rigs.cluster import await_spare, data, fresh_client, log
 from harness.rigs.releases import check_has_everything, revive, unpack
 
 MIB = 1 << 20
-EARLIER = os.environ.get("AHEAD_EARLIER_BIN")
 
 
 def packs(lab, number):
@@ -195,47 +192,3 @@ def test_a_block_that_has_rotted_on_every_server_leaves_the_rest_usable_after_an
     run = revive(lab, ann="share")
     eventually(lambda: run("grep -l 'found no sound copy' site/server-*/log | wc -l", None) == "3\n")
     assert run("cd share/chip; echo more >>note; cat note") == "after\nmore\n"
-
-
-@pytest.mark.skipif(not EARLIER, reason="AHEAD_EARLIER_BIN must name a folder with an earlier release's programs")
-def test_packs_begin_only_once_the_last_server_has_been_upgraded(tmp_path, monkeypatch):
-    programs = shutil.copytree(BIN, tmp_path / "bin")  # a lab starts the programs that lie beside it
-    shutil.copy(f"{EARLIER}/ahead-server", programs)
-    monkeypatch.setattr(harness.lab, "BIN", programs)
-    with Lab(servers=3) as lab:
-        ann, contents = lab.client("ann"), {}
-        for number in 1, 2, 3:
-            contents[f"before{number}"] = save(ann, f"before{number}", 4)
-            assert not list(lab.folder.glob("server-*/data/**/*.pack"))
-            lab.server(number, "stop")
-            subprocess.run([BIN / "ahead-lab", "server", lab.folder, str(number), "start"], check=True)
-            await_spare(lab.folder, 1)
-        contents["after"] = save(ann, "after", 4)
-        eventually(lambda: all(holds_blocks(lab, content) for content in contents.values()))
-        reader = fresh_client(lab)
-        assert all((reader.mount / name).read_bytes() == content for name, content in contents.items())
-    shutil.rmtree(programs)
-
-
-@pytest.mark.skipif(not EARLIER, reason="AHEAD_EARLIER_BIN must name a folder with an earlier release's programs")
-def test_a_server_with_no_peer_to_mend_it_is_killed_all_through_its_migration(tmp_path, monkeypatch):
-    programs = shutil.copytree(BIN, tmp_path / "bin")
-    shutil.copy(f"{EARLIER}/ahead-server", programs)
-    monkeypatch.setattr(harness.lab, "BIN", programs)
-    with Lab(servers=1, settings=["sweep_every = '20ms'"]) as lab:  # a sweep removes what a kill leaves over
-        content = save(lab.client("ann"), "big", 64)
-        lab.server(1, "kill")
-        (programs / "ahead-server").unlink(), shutil.copy(BIN / "ahead-server", programs)
-
-        def is_migrated():
-            return size_of(data(lab, 1).glob("store/*.blob")) < MIB and has_packed(lab, 1, len(content))
-        for mib in 1, 20, 50, 64, 64:
-            old = packs(lab, 1)
-            lab.server(1, "start")
-            eventually(lambda: size_of(packs(lab, 1) - old) >= mib * MIB or is_migrated())
-            lab.server(1, "kill")
-        lab.server(1, "start")
-        eventually(is_migrated)
-        assert (fresh_client(lab).mount / "big").read_bytes() == content
-        ahead(f"fsck {lab.folder}")
-    shutil.rmtree(programs)

@@ -122,17 +122,13 @@ TEST_F(LinkTest, LeavesAGroupThatSendsItOnAtOnce) {
   run_until([&] { return dialled.contains("c:1"); });
 }
 
-TEST_F(LinkTest, TellsOfClosesOnceAPongSaysThatTheVersionHasRisen) {
-  FakeConnection& server = join_sequencer(kClosesVersion - 1);
-  const ClosedFile closed{.ino = Ino{5}};
-  link.tell_of_closes({&closed, 1});
-  EXPECT_FALSE(std::holds_alternative<TellOfCloses>(server.sent.back()));
+TEST_F(LinkTest, LearnsFromAPongThatTheVersionHasRisen) {
+  FakeConnection& server = join_sequencer(kOldestVersion);
   Pong pong = sequencers_pong();
-  pong.version = kClosesVersion;
+  pong.version = kNewestVersion;
   server.answer(pong);
-  server.answer(sequencers_pong());  // an older server's says nothing
-  link.tell_of_closes({&closed, 1});
-  EXPECT_TRUE(std::holds_alternative<TellOfCloses>(server.sent.back()));
+  server.answer(sequencers_pong());  // which names no version
+  EXPECT_EQ(link.version(), kNewestVersion);
 }
 
 TEST_F(LinkTest, DialsTheMembersThatItWasToldOfOnlyOnceItsSequencerIsLost) {

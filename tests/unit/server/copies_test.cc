@@ -16,7 +16,6 @@ Mutation copy(Ino original, std::string_view name, Ino ino, uint32_t mode = S_IF
 struct Copies : Rig {
   Copies() { EXPECT_TRUE(passes(ann, {create(Ino::root, "file", file), append(file, written)})); }
 
-  void upgrade() { sequencer->raise_version(kNewestVersion); }
   bool is_sound() {
     for (Fsck fsck(store->latest()); !fsck.done();) {
       if (!fsck.next().problems.empty()) return false;
@@ -29,7 +28,6 @@ struct Copies : Rig {
 };
 
 TEST_F(Copies, SmallWritesToEitherDoNotFreeWhatTheOtherHolds) {
-  upgrade();
   std::vector<std::pair<Ino, std::string>> copies;
   // A write in the same batch, after the copy, is the first that could merge its patch away.
   for (int round = 0; round < 60; round++) {
@@ -45,8 +43,6 @@ TEST_F(Copies, SmallWritesToEitherDoNotFreeWhatTheOtherHolds) {
 }
 
 TEST_F(Copies, NeedTheRightToReadAndCountAgainstQuotas) {
-  EXPECT_EQ(error_of(bob, copy(file, "early", bob.new_ino())), EINVAL);
-  upgrade();
   const Ino vault = ann.new_ino(), inside = ann.new_ino();
   ASSERT_TRUE(passes(ann, {create(Ino::root, "vault", vault, S_IFDIR | 0700),
                            create(vault, "inside", inside), chmod(file, 0600)}));

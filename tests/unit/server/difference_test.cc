@@ -33,9 +33,18 @@ struct Copy {
 };
 
 struct DifferenceTest : Rig, testing::WithParamInterface<int> {
-  DifferenceTest() {
-    sequencer->raise_version(kDifferencesVersion - 1);
+  DifferenceTest() { connect(root); }
+
+  // As a release before version 10 took it, which left no mark.
+  VolumeSnapshot take_unmarked() {
+    const VolumeSnapshot taken = take();
+    EntryWriter entry;
+    entry.add({snapshot_mark_key(taken.id), std::nullopt});
+    const std::vector entries{entry.finish()};
+    EXPECT_TRUE(store->apply(store->applied() + 1, entries));
+    take_over();
     connect(root);
+    return taken;
   }
 
   std::vector<VolumeSnapshot> snapshots() { return list_snapshots(store->latest()).snapshots; }
@@ -132,7 +141,7 @@ struct DifferenceTest : Rig, testing::WithParamInterface<int> {
 TEST_P(DifferenceTest, GivesWhatAFullWalkDoesAfterAnyHistory) {
   constexpr int kUpgradeRound = 200;
   random.seed(GetParam());
-  std::vector<Copy> copies = {bring_to(take())};
+  std::vector<Copy> copies = {bring_to(take_unmarked())};
   SnapshotId last_of_old_format = UINT32_MAX;
   for (int round = 0; round < 1500; round++) {
     if (round == kUpgradeRound)
@@ -141,7 +150,7 @@ TEST_P(DifferenceTest, GivesWhatAFullWalkDoesAfterAnyHistory) {
     if (kind < 83) {
       change_at_random();
     } else if (kind < 87 || snapshots().empty()) {
-      copies.push_back(bring_to(take(), copies.back()));
+      copies.push_back(bring_to(round < kUpgradeRound ? take_unmarked() : take(), copies.back()));
     } else if (kind < 91) {
       drop(random() % 2 ? any(snapshots()) : snapshots().back());
     } else if (kind < 92) {

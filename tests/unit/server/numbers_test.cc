@@ -55,8 +55,22 @@ struct UpgradedNumbersTest : Rig {
     return inode;
   }
 
+  // Leaves the store as a release of that version would have. Before 8, none noted numbers.
+  void age_store(FormatVersion version, Ino collected = Ino::none) {
+    ShareRow share = *store->latest().get(share_key());
+    share.raised_to = version;
+    EntryWriter entry;
+    entry.add({share_key(), encode(share)});
+    if (collected != Ino::none) {
+      entry.add({used_numbers_key(collected), std::nullopt});
+      entry.add({numbers_taken_key(ann.identity.uid), std::nullopt});
+    }
+    const std::vector entries{entry.finish()};
+    ASSERT_TRUE(store->apply(store->applied() + 1, entries));
+    take_over();
+  }
+
   void expect_to_be_told_apart(const Inode& old) {
-    sequencer->raise_version(kNewestVersion);
     ASSERT_TRUE(passes(ann, {create(Ino::root, "g", old.ino)}));
     for (const Aspect aspect : {Aspect::attributes, Aspect::content, Aspect::access}) {
       Guess guess{.aspect = aspect, .ino = old.ino, .value = version_of(old, aspect)};
@@ -71,26 +85,25 @@ struct UpgradedNumbersTest : Rig {
 };
 
 TEST_F(UpgradedNumbersTest, AnInodeWithANumberFromBeforeVersion8PassesForNoOldOne) {
-  expect_to_be_told_apart(make_and_collect(ann.new_ino()));
+  const Inode old = make_and_collect(ann.new_ino());
+  age_store(7, old.ino);
+  expect_to_be_told_apart(old);
 }
 
 TEST_F(UpgradedNumbersTest, NorDoesItInAStoreThatHasBeenAtVersion8InBetween) {
   const Inode old = make_and_collect(ann.new_ino());
-  sequencer->raise_version(8);
-  take_over();
+  age_store(8, old.ino);
   ASSERT_TRUE(ask<Reply>(ann, Request{1, LeaseInos{}}).lease);
   expect_to_be_told_apart(old);
 }
 
 TEST_F(UpgradedNumbersTest, LeasesThatHaveAllBeenCountedCostNothing) {
-  sequencer->raise_version(8);
   for (User* const user : {&ann, &bob}) {
     for (size_t i = 0; i < kSingleLeasesPerUser + 2; i++) send(*user, Request{1, LeaseInos{}});
   }
   commit();
-  take_over();
-  sequencer->raise_version(kNewestVersion);
-  commit();
+  age_store(8);
+  EXPECT_EQ(store->latest().get(share_key())->cluster_version(), kOldestVersion);
   EXPECT_EQ(store->latest().get(share_key())->last_untraced_lease, 0);
 }
 

@@ -10,7 +10,6 @@ constexpr Ino kTop = root_of(kVolume);
 // It begins as the root volume, to make /project and hand out leases. Then it becomes /project/v.
 struct Volumes : Rig {
   Volumes() {
-    sequencer->raise_version(kVolumesVersion);
     EXPECT_TRUE(passes(ann, {create(Ino::root, "project", project, S_IFDIR | 0700)}));
     for (User* user : {&ann, &bob}) {
       const Reply reply = ask<Reply>(*user, Request{1, LeaseInos{}});

@@ -206,7 +206,6 @@ bool OpenInode::keep_lock_for(const Mutation& request, bool is_guarded) {
 }
 
 bool OpenInode::renew_kept_lock(const Mutation& request) {
-  if (share_.client().version_of(volume_of(ino_)) < kKeptLocksVersion) return false;
   Lock lock(mutex_);
   const Mutation renewal = kept_.renewal(request);
   lock.unlock();

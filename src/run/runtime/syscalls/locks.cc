@@ -142,9 +142,6 @@ long keep_trying_on_share(int fd, Mutation lock, bool waits) {
 long lock_on_share(int fd, Mutation lock, bool by_process, bool waits) {
   Descriptor& file = descriptor(fd);
   lock.ino = ino_on_share(file);
-  // A lock that could not follow its open file to a plain program is the mount's from the start.
-  if (job().settings.cannot_move_locks && !by_process && !file.is_folder)
-    return hand_over_descriptor(fd, Recipient::plain_program) ?: kRestart;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (!by_process) share_description(file);
     Description& owner = by_process ? process_locks_on(lock.ino) : *file.shared;

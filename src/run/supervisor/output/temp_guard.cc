@@ -102,14 +102,14 @@ Status TempGuard::guard(const std::string& client_folder, StreamId stream) {
   return assign(door_, open_file(place.door(), O_RDWR | O_NONBLOCK));
 }
 
-void TempGuard::fill_settings(bool servers_can_fence) const {
+void TempGuard::fill_settings() const {
   if (!log_) return;
   Settings& settings = job().settings;
   settings.shown_folder.assign(place_->shown());
   settings.hidden_folder.assign(place_->hidden());
   if (struct stat folder; ::stat((place_->hidden() + TempPlace::kFolder).c_str(), &folder) == 0)
     settings.temp_folder_id = FileId::of(folder);
-  settings.has_redo_log = servers_can_fence;
+  settings.has_redo_log = true;
   job().local.temp_state = TempState::guarded;
 }
 

@@ -28,7 +28,7 @@ class TempGuard {
   RedoLog* redo_log() { return log_ ? &*log_ : nullptr; }
   // Once the job's memory is there. Changes overtake those to the folder only if the servers can
   // say afterwards which have applied.
-  void fill_settings(bool servers_can_fence) const;
+  void fill_settings() const;
 
   // The rest is for the main thread. This is readable when an outsider has come.
   int door() const { return door_.get(); }

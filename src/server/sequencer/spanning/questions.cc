@@ -7,7 +7,7 @@ namespace ahead::server {
 std::shared_ptr<Caller> Sequencer::caller_for(const std::shared_ptr<Asker>& asker,
                                               uint64_t question, const CheckGuesses& check) {
   auto caller = std::make_shared<Caller>(Caller{.user = check.user, .session = check.session});
-  caller->own_version = caller->version = kNewestVersion;
+  caller->own_version = kNewestVersion;
   caller->current = true;
   caller->check = {asker, question, check.waiting_since};
   for (const SignedHandle& handle : check.handles) caller->handles->add(handle.ino, handle.version);
