@@ -33,7 +33,9 @@ Two processes exchange 50 messages, and one makes a file on the share before eac
 So a message that follows an open guess or an unsaved change costs a round trip, as it always did to an outsider. Gradle and Bazel talk to their daemons in this way, and were not timed.
 The pair's difference was not looked into: the two builds ran side by side, each in its own lab. Each pair now takes two of the supervisor's descriptors, and is the kernel's from the start once half of those are in use.
 
-## Still open (chan1)
+## Still open then (chan1)
+
+[Placeholders](bugs/an-outsider-opened-an-empty-pipe.md) have since ended it.
 
 An outsider who opens a job's pipe through `/proc` cannot read it, and is no writer until it has written. A placeholder that cannot be opened would make that a clean refusal, but would also
 refuse `echo >/proc/PID/fd/1`, which works. To be exact, the bytes would have to be in the kernel before the outsider's `read`, which nothing can delay. A FIFO in `$TMPDIR` is behind [the daemon's gate](guarded-tmpdir.md).

@@ -6,12 +6,12 @@
 // If a program does something that needs the kernel, or an outsider reaches the channel, it turns
 // real for good. It is frozen until all that was done to it has been released. Then:
 //
-//   in place   The descriptors of a pipe or an eventfd have been the kernel's own all along. The
-//              process moves what is unread into them. For a pseudo-terminal or a socket pair the
+//   in place   The descriptors of an eventfd have been the kernel's own all along. The process
+//              moves what is unread into them. For a pseudo-terminal or a socket pair the
 //              supervisor does that, through its copies of the ends.
-//   replaced   Those of a FIFO or a pidfd are placeholders. The supervisor makes the real thing,
-//   and
-//              each holder fetches its end at its next call: see supervisor/output/channels.h.
+//   replaced   Those of a pipe, a FIFO or a pidfd are placeholders. The supervisor has or makes the
+//              real thing, and each holder fetches its end at its next call: see
+//              supervisor/output/channels.h.
 //
 // A channel that has an address is the kernel's from the start, since its queue and its names could
 // not be made again later. Only a FIFO in $TMPDIR is not, and the bytes of a TCP connection within
@@ -48,13 +48,13 @@ struct Poller {
 class Pipe {
  public:
   enum class Kind : uint8_t {
-    pipe,
     counter,  // an eventfd: each write is a number, and a read sums them
     // The supervisor turns these real.
     terminal,  // the input or the output of a pseudo-terminal
     stream,    // one direction of a socket pair
     messages,  // the same, with a MessageHeader before each write
     // And these are replaced.
+    pipe,
     fifo,
     process,  // a pidfd. Nothing is ever written to it.
   };
@@ -94,7 +94,8 @@ class Pipe {
 
   // For the end that reads this one: the pipe that it writes.
   Pipe& outgoing() { return partner ? *partner : *this; }
-  bool is_replaced() const { return kind >= Kind::fifo; }
+  bool is_replaced() const { return kind >= Kind::pipe; }
+  bool is_pipe_or_fifo() const { return kind == Kind::pipe || kind == Kind::fifo; }
   bool is_made_real_by_supervisor() const { return kind >= Kind::terminal; }
   // Null once it has been forgotten. A FIFO has more_ends() instead.
   Description* reader() const { return reader_; }
@@ -178,8 +179,10 @@ class Pipe {
   // Frees one that has no ends.
   void discard() REQUIRES_JOB_LOCK;
 
-  Link<Pipe> link;     // in Job::channels
-  uint64_t inode = 0;  // of the real pipe
+  Link<Pipe> link;  // in Job::channels
+  // Of the real pipe as it was made: see runtime/vfs/pipe_placeholders.h.
+  struct stat status {};
+  bool was_borrowed = false;
   Kind kind{};
   Nature nature{};
   bool polled = false;
@@ -193,8 +196,7 @@ class Pipe {
   Pipe* partner = nullptr;         // the other direction of a socket pair or a terminal
   Socket* socket = nullptr;        // of the end that reads this one
   Terminal* terminal = nullptr;
-  // The supervisor's O_PATH descriptor for a FIFO, or for a pipe that an outsider has written to.
-  // Or its copy of the socket that reads this one.
+  // The supervisor's O_PATH descriptor for a FIFO, or its copy of the socket that reads this one.
   int path_fd = -1;
   uint32_t supervisor_files = 0;  // that one, and those with which a FIFO is watched
   pid_t watched = 0;              // by a pidfd

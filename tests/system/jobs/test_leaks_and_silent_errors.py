@@ -2,7 +2,6 @@
 import contextlib
 import os
 import signal
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -80,17 +79,6 @@ def test_a_signal_whose_handler_never_comes_back_has_its_default_action(lab, the
 
 def test_a_blocked_signal_is_kept_when_the_first_thread_has_ended(lab):
     lab.client("client", rtt="4ms").run(f"echo >header; {KEEPS} blocked_signals_after_threads", "--chaos", "40")
-
-
-@pytest.mark.parametrize("reader", ["cat", f"{PYTHON} -c 'import os, select\nwhile select.select([0], [], []) and os.write(1, os.read(0, 99)): pass'"],
-                         ids=["reads", "polls"])
-@pytest.mark.parametrize("followed", [True, False])
-def test_an_outsider_is_heard_on_a_pipe(lab, reader, followed):
-    job = lab.client("client").start(f"(echo $BASHPID; read; echo last) | {reader}", stdin=subprocess.PIPE)
-    Path(f"/proc/{int(job.read_line())}/fd/1").write_text("outsider\n")
-    heard = "" if followed else job.read_line()
-    job.tell()
-    assert heard + job.finish().output == "outsider\nlast\n"
 
 
 @pytest.mark.parametrize("chaos", ["0", "30"])

@@ -1,5 +1,6 @@
 """System calls that the runtime answers by itself give the results, and the errors, that Linux gives."""
 import fcntl
+import glob
 import re
 import subprocess
 from itertools import zip_longest
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PROGRAMS, PYTHON, eventually, local
-from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
+from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes, supervisor_of
 
 SOURCE = PROGRAMS / "like_linux.c"
 PROBES = re.findall(r'\{"(\w+)", \1\}', SOURCE.read_text())
@@ -81,11 +82,12 @@ def test_a_pipe_loses_nothing_when_it_is_given_to_a_smaller_one_of_the_kernels(l
     job = lab.client("client").start(f"""{PYTHON} -uc 'import fcntl, os
 reader, writer = os.pipe()
 os.write(writer, bytes(60000))
-print(f"/proc/{{os.getpid()}}/fd/{{writer}}")
+print(os.readlink(f"/proc/self/fd/{{writer}}"))
 input()
 assert fcntl.fcntl(reader, fcntl.F_GETPIPE_SZ) >= 60000
 print(os.splice(reader, os.open("/dev/null", os.O_WRONLY), 60000))'""", stdin=subprocess.PIPE)
-    with open(job.read_line().strip(), "wb") as kernel_pipe:
+    name, kept = job.read_line().strip(), f"/proc/{supervisor_of(job)}/fd"
+    with open(local(f"find {kept} -lname '{glob.escape(name)}' -print -quit", status=None).output.strip(), "wb") as kernel_pipe:
         fcntl.fcntl(kernel_pipe, fcntl.F_SETPIPE_SZ, 8192)
     job.tell()
     assert job.finish().output == "60000\n"

@@ -27,13 +27,12 @@ class Victims:
         self.job = self.client.start(f"exec {lab.scratch}/killed_anywhere {work} {lab.scratch}/local", *CHECKED,
                                      stdin=subprocess.PIPE)
 
-    def kill_after(self, count, meanwhile=lambda pid, pipe: None):
+    def kill_after(self, count):
         """Whether the child had finished by then, and what its parent finds of its work."""
         self.job.tell("f")
-        pid, pipe = self.job.read_line().split()
+        pid = self.job.read_line().split()[0]
         while not is_asleep(pid):
             time.sleep(0.001)
-        meanwhile(pid, pipe)
         killer = self.lab.adopt(Job(f"exec ./kill_at_step {pid} {count}", self.lab.scratch))
         assert killer.read_line() == "ready\n", killer.errors
         self.job.tell()
@@ -42,9 +41,9 @@ class Victims:
         assert found, f"after {count} steps: {self.job.errors}"
         return has_ended, int(found)
 
-    def sweep(self, **options):
+    def sweep(self):
         for count in itertools.count(1):
-            has_ended, found = self.kill_after(count, **options)
+            has_ended, found = self.kill_after(count)
             yield found
             if has_ended:
                 return self.job.finish()
@@ -67,14 +66,6 @@ def test_each_call_of_a_killed_process_is_whole_or_absent(lab):
 @pytest.mark.parametrize("channel", ["pipe", "counter"])
 def test_a_process_that_is_killed_as_it_gives_a_pipe_to_the_kernel_neither_loses_nor_doubles_its_bytes(lab, channel):
     assert set(Victims(lab, channel).sweep()) == {1}
-
-
-def test_a_process_that_is_killed_as_it_gives_the_kernel_a_pipe_that_an_outsider_has_written_to(lab):
-    """The outsider's bytes are taken out of the kernel's pipe, to go behind the job's."""
-    def write_through_proc(pid, pipe):
-        Path(f"/proc/{pid}/fd/{pipe}").write_bytes((10).to_bytes(8, "little"))
-
-    assert set(Victims(lab, "pipe").sweep(meanwhile=write_through_proc)) == {11}
 
 
 NAMES = "dd|tar|seq|cp"

@@ -10,22 +10,24 @@ from harness.rigs.outsider import python, sigqueue
 from harness.rigs.process import PROGRAMS
 from harness.stale import OLD, PAUSE, Stale, await_rest, proc_file, processes
 
-CASES = {
-    "chan1": "writer_through_proc reader_through_proc",
-}
-
 
 @pytest.mark.parametrize("case", [
     "program_of_another", "low_limit_on_files", "own_limits_in_proc", "last_signal_through_execve",
     "files_of_a_zombie", "core_limit_of_another", "addresses_of_a_passed_connection", "credentials_of_a_passed_connection",
     "outsider_at_a_fifo", "passed_pidfd", "outsider_first_in_the_queue", "edge_for_a_writer",
-    "last_signal_to_a_thread", "many_of_the_last_signal",
-    *(pytest.param(case, marks=pytest.mark.known_bug("chan1")) for case in CASES["chan1"].split())])
+    "last_signal_to_a_thread", "many_of_the_last_signal"])
 def test_a_job_gives_what_linux_gives(lab, case):
     program = f"exec {PYTHON} -u {PROGRAMS}/deviations.py {lab.scratch}/outsider"
     assert lab.adopt(Job(f"{program} serve", lab.scratch)).read_line() == "ready\n"
     expected = local(f"{program} {case}", lab.scratch, env={"TMPDIR": str(lab.scratch)}).output
     assert lab.client("client", "20ms").run(f"{program} {case}", timeout=60).output == expected
+
+
+@pytest.mark.parametrize("case", ["writer_through_proc", "reader_through_proc"])
+def test_an_outsider_who_opens_a_pipe_through_proc_is_refused(lab, case):
+    program = f"exec {PYTHON} -u {PROGRAMS}/deviations.py {lab.scratch}/outsider"
+    assert lab.adopt(Job(f"{program} serve", lab.scratch)).read_line() == "ready\n"
+    assert lab.client("client", "20ms").run(f"{program} {case}", timeout=60).output == "'ENXIO'\n"
 
 
 def test_an_outsider_at_a_fifo_in_a_private_folder_counts_at_once(lab):

@@ -51,8 +51,7 @@ def connection():
 
 def writer_through_proc():
     reader, writer = os.pipe2(os.O_NONBLOCK)
-    outsider(f"kept.append(os.open('/proc/{os.getpid()}/fd/{writer}', os.O_WRONLY))"), os.close(writer)
-    return attempt(os.read, reader, 9)
+    return outsider(f"kept.append(os.open('/proc/{os.getpid()}/fd/{writer}', os.O_WRONLY))")
 
 
 def reader_through_proc():

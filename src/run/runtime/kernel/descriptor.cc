@@ -83,7 +83,6 @@ void notice_real_pipes() {
       const JobLock lock;
       // Whoever noticed first may have changed the kernel's flags since.
       if (!std::exchange(end.shared->handed_over, true)) sys(SYS_fcntl, fd, F_SETFL, end.flags());
-      end.shared->has_outside_peer |= end.shared->pipe->kind == Pipe::Kind::pipe;
     }
     end = {.cloexec = end.cloexec, .in_epoll = end.in_epoll, .shared = end.shared};
     mine.touches_outside = true;

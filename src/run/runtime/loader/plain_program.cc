@@ -110,10 +110,12 @@ long become_real(PlainKind kind, const char* const* arguments, WorkingFolder& cw
   AHEAD_PASS(clear_way_to_temp_folder(kind, arguments, cwd));
   for (int fd = 0; fd < program().descriptor_end; fd++)
     AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
-  // The supervisor's copy must not keep a lock that the program means to end by a close.
+  // The supervisor's copy must not keep a lock or a pipe that the program means to end by a close.
   for (int fd = 0; fd < program().descriptor_end; fd++) {
     Descriptor uncounted = descriptor(fd);
-    if (!is_inherited_from_share(uncounted) || !uncounted.shared) continue;
+    if (!uncounted.shared) continue;
+    const Pipe* pipe = uncounted.shared->pipe;
+    if (!is_inherited_from_share(uncounted) && !(pipe && pipe->is_pipe_or_fifo())) continue;
     uncounted.shared = nullptr;
     forget(fd, uncounted);
   }

@@ -202,6 +202,7 @@ long sys_fcntl(int fd, int command, long argument) {
     case F_GETFD:
       return call_now(call);
     case F_GET_SEALS:
+      if (own_pipe(fd)) return -EINVAL;
       return is_placeholder(fd) ? pass(call, "f", "fcntl") : call_now(call);
     case F_SETFD:
       return set_cloexec(fd, argument & FD_CLOEXEC);

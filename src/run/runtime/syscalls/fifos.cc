@@ -2,7 +2,6 @@
 
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/pipes.h"
-#include "run/runtime/syscalls/sealed_pipes.h"
 #include "run/runtime/vfs/local.h"
 
 namespace ahead::run {
@@ -118,7 +117,7 @@ long await_partner(int fd, Description& end) {
 }  // namespace
 
 long open_own_fifo(Target& target, int flags) {
-  if (target.in_share || is_sealed_pipe(target)) return kUseMount;
+  if (target.in_share || target.pipe_behind_placeholder) return kUseMount;
   const FileId id = FileId::of(target.status);
   const int access = flags & O_ACCMODE, path_flags = O_PATH | O_CLOEXEC;
   if (access == O_ACCMODE) return -EINVAL;

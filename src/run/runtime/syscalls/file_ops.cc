@@ -76,7 +76,8 @@ class HarmlessOps final : public FileOps {
   }
 };
 
-// But for a FIFO's, the kernel's descriptor is of the right kind, and gives the right errors.
+// But for a pipe's or a FIFO's, the kernel's descriptor is of the right kind, and gives the right
+// errors.
 class PipeOps final : public OwnOps {
  public:
   long read_piece(int fd, std::span<char> bytes, Offset offset) const override {
@@ -113,8 +114,7 @@ class PipeOps final : public OwnOps {
     }
     const bool is_for_terminals =
         (request >> 8 & 0xff) == 'T' && request != FIONREAD && request != TIOCOUTQ;
-    const bool holds_bytes =
-        pipe.kind == Pipe::Kind::pipe || is_fifo(fd) || pipe.kind == Pipe::Kind::stream;
+    const bool holds_bytes = is_fifo(fd) || pipe.kind == Pipe::Kind::stream;
     if (request == FIONREAD && holds_bytes) {
       const long unread = unread_in_pipe(fd);
       return unread < 0 ? unread : give(reinterpret_cast<int*>(argument), static_cast<int>(unread));
@@ -125,7 +125,7 @@ class PipeOps final : public OwnOps {
   }
 
  private:
-  static bool is_fifo(int fd) { return own_pipe(fd)->kind == Pipe::Kind::fifo; }
+  static bool is_fifo(int fd) { return own_pipe(fd)->is_pipe_or_fifo(); }
 };
 
 // The cache may never hear of a colleague's change, so a file in use is guessed anew now and then.

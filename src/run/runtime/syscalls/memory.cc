@@ -359,6 +359,7 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   if (file.is_ours() &&
       (!file.may_read() || (is_shared && protection & PROT_WRITE && !file.may_write())))
     return -EACCES;
+  if (file.kind == Kind::pipe) return -ENODEV;
   if (is_shared && file.may_write()) AHEAD_PASS(stop_relaying_before_unseen_writes(fd));
   if (file.kind == Kind::inherited && S_ISREG(file.stream_type)) {
     if (is_shared && is_inherited_from_share(file) && !is_frozen(Ino{file.id.inode}))

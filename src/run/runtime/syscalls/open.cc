@@ -9,7 +9,6 @@
 #include "run/runtime/syscalls/fifos.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
-#include "run/runtime/syscalls/sealed_pipes.h"
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/vfs/file_names.h"
 #include "run/runtime/vfs/local.h"
@@ -85,11 +84,7 @@ long open_outside(Target& target, int flags, mode_t mode) {
   AHEAD_PASS(wait_until_files_committed("opening a FIFO or device"));
   program().touches_outside = true;
   if (is_control_file(target)) program().note_untracked_state();
-  if (is_sealed_pipe(target)) sys(SYS_fchmodat, target.base, target.path, kUsualPipeMode);
   OwnedFd opened(call_outside(syscall_args(SYS_openat, target.base, target.path, flags, mode)));
-  if (opened.get() >= 0 && target.kernel_follows && S_ISFIFO(target.status.st_mode)) {
-    AHEAD_PASS(make_reopened_pipe_real(static_cast<int>(opened.get()), target.status.st_ino));
-  }
   return is_fifo ? count_holders(opened.keep(), flags & O_CLOEXEC, true) : install(opened, {});
 }
 
@@ -200,11 +195,29 @@ bool is_as_good_as_new(const Target& target, int flags) {
          FileId::of(status) == FileId::of(target.status);
 }
 
+// Unless a duplicate will do, the pipe turns real. The borrowed end must not keep the lowest free
+// number, which is for the program.
+long prepare_to_reopen_pipe(Target& target, int flags) {
+  if (target.fd >= 0) {
+    target.anchor.reset(-1);
+    const bool is_duplicated =
+        !(flags & O_PATH) && !S_ISLNK(target.status.st_mode) && is_as_good_as_new(target, flags);
+    return is_duplicated ? 0 : make_pipe_real(target.fd) ?: kRestart;
+  }
+  AHEAD_PASS(make_anothers_pipe_real(target.pipe_behind_placeholder));
+  if (!is_borrowed(target.anchor.get())) {
+    const SpareNumbers numbers;
+    target.anchor.reset(SpareNumbers::keep(target.anchor.keep()));
+  }
+  AHEAD_PASS(target.anchor.get());
+  set_path_by_descriptor(target.buffers[0], static_cast<int>(target.anchor.get()));
+  target.given = target.path = target.buffers[0].c_str();
+  return 0;
+}
+
 long open_on_disk(Target& target, int flags, mode_t mode) {
   if (!target.present) return create_local_file(target, flags, mode);
-  // Nothing would tell that such a descriptor leads to a sealed pipe.
-  if (flags & O_PATH && target.fd >= 0 && is_sealed_pipe(target))
-    return make_pipe_real(target.fd) ?: kRestart;
+  if (target.pipe_behind_placeholder) AHEAD_PASS(prepare_to_reopen_pipe(target, flags));
   // This brings the descriptor's own word up to date.
   if (S_ISREG(descriptor(target.fd).stream_type)) AHEAD_PASS(stream_flags(target.fd));
   if (target.fd >= 0 && is_as_good_as_new(target, flags)) {
@@ -258,6 +271,7 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
                         : flags & O_CREAT               ? Follow::to_create
                                                         : Follow::yes;
   target.notes_folder_names = flags & O_DIRECTORY;
+  target.needs_only_status = true;
   AHEAD_PASS(resolve(base, path, follow, target));
   // It has turned out to be a folder, which the program may enter.
   if (target.in_share && target.present && target.is_folder() &&

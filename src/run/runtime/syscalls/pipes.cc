@@ -14,8 +14,8 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/own_connections.h"
-#include "run/runtime/syscalls/sealed_pipes.h"
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/held.h"
@@ -61,14 +61,6 @@ long await_reader(Pipe& pipe, uint64_t bytes, bool& may_hang_back) REQUIRES_JOB_
              : need_progress("room in a pipe");
 }
 
-// An outsider can open the real pipe through /proc and write to it. The pipe then turns real, so
-// a writer looks before each write, and a reader whenever it finds nothing.
-bool outsider_has_written(int fd) {
-  int unread = 0;
-  if (own_pipe(fd)->kind == Kind::pipe) sys(SYS_ioctl, fd, FIONREAD, &unread);
-  return unread > 0;
-}
-
 bool is_nonblocking(const Description& end, int flags) {
   return end.state.flags & O_NONBLOCK || flags & MSG_DONTWAIT;
 }
@@ -108,64 +100,19 @@ long write_count(int fd, std::span<const char> bytes) {
   });
 }
 
-// If we are killed after the write, the pipe is put back as it was, with its bytes in the kernel
+// If we are killed after the write, the eventfd is put back as it was, with its count in the kernel
 // too. So whoever comes next is told to look there.
-long hand_over_bytes(Pipe& pipe, long real, const void* bytes, size_t size) REQUIRES_JOB_LOCK {
-  pipe.may_have_moved = true;
-  job().stores.clear();
-  return sys(SYS_write, real, bytes, size);
-}
-
-bool has_bytes(long real) {
-  pollfd input{.fd = static_cast<int>(real), .events = POLLIN};
-  return sys(SYS_poll, &input, 1, 0) > 0 && input.revents & POLLIN;
-}
-
-long copy_count_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
-  if (pipe.may_have_moved && has_bytes(fd)) return 0;
-  const std::span<uint64_t> counts = scratch<uint64_t>(pipe.unread() / sizeof(uint64_t));
-  pipe.peek(bytes_of(counts));
-  const uint64_t sum = sum_of(counts);
-  return hand_over_bytes(pipe, fd, &sum, sizeof sum);
-}
-
-// An outsider's bytes must follow ours, so they are taken out for a moment. They would be lost with
-// a process that was killed just then, and the supervisor cannot be without the job.
-long have_supervisor_move_bytes(const Path& path, Pipe& pipe) REQUIRES_JOB_LOCK {
-  if (pipe.supervisor_files == 0) {
-    AHEAD_PASS(admit_supervisor_file());
-    const OwnedFd file(open_own(path.c_str(), O_PATH));
-    AHEAD_PASS(file.get());
-    job().wakeups.supervisor = true;
-    const long sent = send_to_supervisor({.slot = &pipe.path_fd}, static_cast<int>(file.get()));
-    if (sent < 0 && sent != -EAGAIN) return sent;
-    if (sent >= 0) job().supervisor_files.add(pipe.supervisor_files = 1), pipe.publish();
-  }
-  return need_progress("a pipe that the kernel must know");
-}
-
-long copy_bytes_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
-  Path path;
-  set_path_by_descriptor(path, fd);
-  const OwnedFd real(open_own(path.c_str(), O_RDWR | O_NONBLOCK));
-  AHEAD_PASS(real.get());
-  if (has_bytes(real.get()) || pipe.supervisor_files > 0)
-    return pipe.may_have_moved ? 0 : have_supervisor_move_bytes(path, pipe);
-  const std::span<char> bytes = scratch<char>(pipe.unread());
-  AHEAD_CHECK(bytes.size() == pipe.unread());
-  pipe.peek(bytes);
-  // The kernel gives a user who has very many pipes small ones, which would take only a part.
-  if (std::ssize(bytes) > sys(SYS_fcntl, real.get(), F_GETPIPE_SZ))
-    AHEAD_PASS(sys(SYS_fcntl, real.get(), F_SETPIPE_SZ, bytes.size()));
-  return hand_over_bytes(pipe, real.get(), bytes.data(), bytes.size());
-}
-
-long move_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
-  if (pipe.kind == Kind::pipe) unseal_pipe(fd);
-  if (pipe.capacity != kPipeBytes) sys(SYS_fcntl, fd, F_SETPIPE_SZ, pipe.capacity);
+long move_count_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   if (pipe.unread() == 0) return 0;
-  AHEAD_PASS(pipe.kind == Kind::counter ? copy_count_into_kernel(fd, pipe)
-                                        : copy_bytes_into_kernel(fd, pipe));
+  pollfd input{.fd = fd, .events = POLLIN};
+  if (!pipe.may_have_moved || sys(SYS_poll, &input, 1, 0) <= 0) {
+    const std::span<uint64_t> counts = scratch<uint64_t>(pipe.unread() / sizeof(uint64_t));
+    pipe.peek(bytes_of(counts));
+    const uint64_t sum = sum_of(counts);
+    pipe.may_have_moved = true;
+    job().stores.clear();
+    AHEAD_PASS(sys(SYS_write, fd, &sum, sizeof sum));
+  }
   pipe.drain(scratch<char>(pipe.unread()));
   return 0;
 }
@@ -199,7 +146,7 @@ long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
       if (is_being_spliced(*each) && each->splicer.thread != thread().real_tid)
         return need_event(each->event_count);
     }
-    if (pipe.is_replaced()) AHEAD_PASS(admit_supervisor_file());
+    if (pipe.is_replaced() && pipe.kind != Kind::pipe) AHEAD_PASS(admit_supervisor_file());
     if (!pipe.is_replaced()) outlast_checkpoints(pipe);
     pipe.begin_turning_real();
   }
@@ -207,7 +154,7 @@ long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   if (pipe.is_made_real_by_supervisor())
     return need_progress(pipe.is_connection() ? "a connection that the kernel must know" : kReason);
   if (!pipe.may_turn_real()) return need_progress(kReason);
-  AHEAD_PASS(move_into_kernel(fd, pipe));
+  AHEAD_PASS(move_count_into_kernel(fd, pipe));
   return pipe.finish_turning_real(), 0;
 }
 
@@ -272,14 +219,13 @@ long connection_events(Pipe& pipe) REQUIRES_JOB_LOCK {
   return pipe.is_reset() ? events | POLLHUP | POLLERR : events;
 }
 
-long plain_pipe_events(int fd, Pipe& pipe, const Descriptor& end) REQUIRES_JOB_LOCK {
+long plain_pipe_events(Pipe& pipe, const Descriptor& end) REQUIRES_JOB_LOCK {
   long events = 0;
   if (end.may_write()) {
     if (!pipe.observe_readers(actor())) return need_checkpoint();
     events = (pipe.room() >= kAtomicWrite ? kWritable : 0) | (pipe.has_readers() ? 0 : POLLERR);
   }
   if (!end.may_read()) return events;
-  if (pipe.unread() == 0 && outsider_has_written(fd)) return kReadable;
   if (!pipe.observe_writers(actor())) return need_checkpoint();
   if (pipe.kind == Kind::fifo && !end.shared->moved.observe(actor())) return need_checkpoint();
   const bool is_hung_up = !pipe.has_writers() && !(end.shared->state.offset & Pipe::kAwaitsPartner);
@@ -293,7 +239,7 @@ long all_events(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   switch (pipe.kind) {
     case Kind::pipe:
     case Kind::fifo:
-      return plain_pipe_events(fd, pipe, end);
+      return plain_pipe_events(pipe, end);
     case Kind::counter:
       if (pipe.unread() > 0 && !pipe.observe_contents(actor(), 1)) return need_checkpoint();
       return POLLOUT | (pipe.unread() > 0 ? POLLIN : 0);
@@ -311,6 +257,35 @@ long all_events(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   return 0;
 }
 
+// Makes the kernel's new pipe the job's own: see runtime/vfs/pipe_placeholders.h. kUseMount if the
+// supervisor has no room for its ends.
+long keep_pipe_in_job(OwnedFd& reader, OwnedFd& writer, int flags) {
+  const int numbers[] = {static_cast<int>(reader.get()), static_cast<int>(writer.get())};
+  struct stat real;
+  AHEAD_PASS(sys(SYS_fstat, numbers[0], &real));
+  Descriptor from{.kind = Descriptor::Kind::pipe, .cloexec = (flags & O_CLOEXEC) != 0}, to = from;
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    if (!job().supervisor_files.has_room(SupervisorFiles::Claim::optional)) return kUseMount;
+    const auto open_end = [&](int access) REQUIRES_JOB_LOCK {
+      Description& end =
+          Description::open(actor(), process(), {.flags = access | (flags & O_NONBLOCK)});
+      return end.count_kernel_fd(), &end;
+    };
+    from.shared = open_end(O_RDONLY), to.shared = open_end(O_WRONLY);
+    Pipe::between(*from.shared, *to.shared).status = real;
+    return 0;
+  }));
+  AHEAD_PASS(install(reader, from));
+  AHEAD_PASS(install(writer, to));
+  for (const int fd : numbers) {
+    const long sent = retry_on_restart(
+        [&] { return deliver_to_supervisor({.kept_for = descriptor(fd).shared}, fd); });
+    if (sent < 0) return sys_close(numbers[0]), sys_close(numbers[1]), -ENFILE;
+    sys(SYS_dup3, kPlaceholderFd, fd, flags & O_CLOEXEC);
+  }
+  return 0;
+}
+
 }  // namespace
 
 long sys_pipe2(int* ends, int flags) {
@@ -318,25 +293,15 @@ long sys_pipe2(int* ends, int flags) {
   int made[2];
   AHEAD_PASS(sys(SYS_pipe2, made, flags));
   OwnedFd reader(made[0]), writer(made[1]);
-  Descriptor from{.kind = Descriptor::Kind::pipe, .cloexec = (flags & O_CLOEXEC) != 0}, to = from;
-  if (flags & O_DIRECT) {  // packets are the kernel's business
-    from = to = {};
+  // Packets are the kernel's business.
+  const long kept = flags & O_DIRECT ? kUseMount : keep_pipe_in_job(reader, writer, flags);
+  if (kept == kUseMount) {
+    for (OwnedFd* end : {&reader, &writer}) count_holders(end->keep(), flags & O_CLOEXEC, true);
   } else {
-    struct stat real;
-    AHEAD_PASS(sys(SYS_fstat, made[0], &real));
-    AHEAD_PASS(seal_pipe(made[0]));
-    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
-      from.shared =
-          &Description::open(actor(), process(), {.flags = O_RDONLY | (flags & O_NONBLOCK)});
-      to.shared =
-          &Description::open(actor(), process(), {.flags = O_WRONLY | (flags & O_NONBLOCK)});
-      Pipe::between(*from.shared, *to.shared).inode = real.st_ino;
-      return 0;
-    }));
+    AHEAD_PASS(kept);
   }
-  ends[0] = install(reader, from);
-  ends[1] = install(writer, to);
-  return std::min({0, ends[0], ends[1]});
+  ends[0] = made[0], ends[1] = made[1];
+  return 0;
 }
 
 long sys_eventfd2(unsigned count, int flags) {
@@ -366,7 +331,6 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   UserBuffer room(bytes);
   const auto attempt = [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     const bool nonblocking = is_nonblocking(end, flags);
-    if (pipe.unread() == 0 && outsider_has_written(fd)) return kTurningReal;
     // Its peer's close would turn it real in the middle of the splice.
     if (flags & kClaim && pipe.is_connection()) return kTurningReal;
     // The kernel is left to report a reset. One that takes messages does so before their bytes.
@@ -403,7 +367,6 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
   if (kind == Kind::counter) return write_count(fd, bytes);
   if (kind == Kind::process) return -EINVAL;
   Pipe::touch_room(bytes.size());
-  if (outsider_has_written(fd)) return make_pipe_real(fd) ?: kRestart;
   const size_t least = bytes.size() <= kAtomicWrite && !(flags & kWriteSome) ? bytes.size() : 1;
   const size_t most = std::clamp(own_pipe(fd)->outgoing().capacity, kPipeBytes, kLargestWrite);
   size_t done = 0;
@@ -463,7 +426,7 @@ long unread_in_pipe(int fd) {
 
 long get_pipe_size(int fd) {
   return with_pipe(fd, [](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
-    if (pipe.kind != Kind::pipe && pipe.kind != Kind::fifo) return -EBADF;
+    if (!pipe.is_pipe_or_fifo()) return -EBADF;
     return pipe.observe_capacity(actor()) ? static_cast<long>(pipe.capacity) : need_checkpoint();
   });
 }
@@ -472,7 +435,7 @@ long get_pipe_size(int fd) {
 long set_pipe_size(int fd, unsigned size) {
   constexpr uint64_t kMostWithoutPrivilege = kMiB;
   return with_pipe(fd, [&](Pipe& pipe, Description& through) REQUIRES_JOB_LOCK -> long {
-    if (pipe.kind != Kind::pipe && pipe.kind != Kind::fifo) return -EBADF;
+    if (!pipe.is_pipe_or_fifo()) return -EBADF;
     const uint64_t capacity = std::bit_ceil(std::max<uint64_t>(size, kPage));
     const bool may_be_refused =
         capacity > kMostWithoutPrivilege || (capacity < pipe.capacity && pipe.unread() > 0);
@@ -509,12 +472,13 @@ long settle_pipe(int fd) {
   return make_pipe_real(fd);
 }
 
-long make_reopened_pipe_real(int fd, uint64_t inode) {
-  return turn_real(fd, [&]() REQUIRES_JOB_LOCK {
+long make_anothers_pipe_real(ino_t inode) {
+  return turn_real(-1, [&]() REQUIRES_JOB_LOCK {
     Pipe* found = nullptr;
     job().processes.for_each([&](const Process& holder) {
       for (const Hold& hold : holder.holds) {
-        if (Pipe* pipe = hold.description->pipe; pipe && pipe->inode == inode) found = pipe;
+        Pipe* pipe = hold.description->pipe;
+        if (pipe && pipe->status.st_ino == inode) found = pipe;
       }
     });
     return found;

@@ -23,8 +23,8 @@ long pipe_events(int fd, short wanted) REQUIRES_JOB_LOCK;
 long make_pipe_real(int fd);
 // For one that is not the job's just now: waits until it is the kernel's, or an offer is taken up.
 long settle_pipe(int fd);
-// As make_pipe_real(), for one that `fd` has been opened on through /proc, if it is the job's.
-long make_reopened_pipe_real(int fd, uint64_t inode);
+// As make_pipe_real(), for another process's that is to be opened through /proc.
+long make_anothers_pipe_real(ino_t inode);
 
 // Runs `attempt(pipe, end)` under the job's lock. If the pipe is to be the kernel's, it sees to
 // that, and the call starts over.

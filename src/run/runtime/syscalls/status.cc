@@ -10,7 +10,6 @@
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/pass.h"
-#include "run/runtime/syscalls/sealed_pipes.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/file_names.h"
@@ -67,7 +66,6 @@ long get_status(Target& target, unsigned wanted = STATX_BASIC_STATS) {
   AHEAD_PASS(find_status(target, wanted));
   if (target.status.st_dev == job().settings.device)
     target.status.st_dev = job().settings.shown_device;
-  if (is_sealed_pipe(target)) target.status.st_mode = S_IFIFO | kUsualPipeMode;
   return 0;
 }
 
@@ -258,6 +256,7 @@ long read_local_xattrs(const SyscallArgs& call, Target& target, bool lists) {
 long sys_fstat(int fd, struct stat* status) {
   AHEAD_PASS(await_question(fd));
   Target target;
+  target.needs_only_status = true;
   AHEAD_PASS(find_descriptor(fd, target));
   AHEAD_PASS(get_status(target));
   return give(status, target.status);
@@ -268,6 +267,7 @@ long sys_newfstatat(int base, const char* path, struct stat* status, int flags) 
     return -EINVAL;
   if (flags & AT_EMPTY_PATH) AHEAD_PASS(await_question(base));
   Target target;
+  target.needs_only_status = true;
   AHEAD_PASS(find(base, path, flags, target));
   AHEAD_PASS(get_status(target));
   return give(status, target.status);
@@ -278,7 +278,7 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
   AHEAD_PASS(find(base, path, flags, target));
   const FileId id = FileId::of(target.status);
   if (struct stat shown = target.status;
-      !target.in_share && !target.held && !job().sinks.might_have(id) && !is_sealed_pipe(target) &&
+      !target.in_share && !target.held && !job().sinks.might_have(id) &&
       !is_inherited_from_share(descriptor(target.fd)) && !keep_shown_change_time(shown)) {
     AHEAD_PASS(note_look_at_content(target));
     return sys(SYS_statx, target.base, target.path,
@@ -297,7 +297,6 @@ long sys_faccessat2(int base, const char* path, int rights, int flags) {
   AHEAD_PASS(find(base, path, flags, target));
   if (rights == F_OK) return 0;
   if (target.in_share) return require(rights, target);
-  if (is_sealed_pipe(target)) return rights & X_OK ? -EACCES : 0;
   return require_local(rights, target, flags & AT_EACCESS);
 }
 

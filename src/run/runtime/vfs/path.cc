@@ -6,6 +6,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/pipe_placeholders.h"
 #include "run/runtime/vfs/snapshots.h"
 #include "run/runtime/vfs/walk.h"
 #include "run/state/mount_errors.h"
@@ -150,10 +151,13 @@ long find_descriptor(int fd, Target& target) {
   target.start_looking();
   target.zone = found.zone;
   target.found_at = found.found_at;
-  set_path_by_descriptor(target.buffers[0], fd);
+  const bool borrows = stands_in_for_pipe(fd) && !recall_pipe_status(fd, target);
+  if (borrows) AHEAD_PASS(borrow_real_end(process().pid, found, target));
+  set_path_by_descriptor(target.buffers[0], borrows ? static_cast<int>(target.anchor.get()) : fd);
   target.base = AT_FDCWD;
   target.given = target.path = target.buffers[0].c_str();
   target.kernel_follows = true;
+  if (target.pipe_behind_placeholder) return 0;
   if (is_inherited_from_share(found)) return stat_without_asking(fd, target.status);
   return sys(SYS_fstat, fd, &target.status);
 }

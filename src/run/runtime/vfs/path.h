@@ -24,6 +24,7 @@ struct Target {
   void start_looking();
 
   bool notes_folder_names = false;  // asked of the walk: see note_folder_name()
+  bool needs_only_status = false;   // likewise: see pipe_placeholders.h
   bool in_share = false;
   bool present = false;
   bool ends_in_slash = false;
@@ -55,6 +56,8 @@ struct Target {
   bool kernel_follows = false;  // it is in /proc, whose links are not text
   int fd = -1;                  // it is this descriptor of ours
   int inherited_fd = -1;        // or this one of the kernel's, and in the share
+  // Its inode, if the path has led to one of the job's pipes. `anchor` may be its real end.
+  ino_t pipe_behind_placeholder = 0;
 
   // A link in /proc whose text only the runtime knows.
   enum class OwnLink : uint8_t {

@@ -39,6 +39,12 @@ long describe(const ProcName& name, const Descriptor& file, Path& path,
     if (file.shared) AHEAD_PASS(read_description(*file.shared, state));
     facts.offset = state.offset;
   }
+  if (const Pipe* pipe = file.shared ? file.shared->pipe : nullptr;
+      pipe && pipe->kind == Pipe::Kind::pipe) {
+    facts.inode = pipe->status.st_ino;
+    if (file.shared->kernel_fd >= 0)
+      set_path_of_text({.real_pid = job().settings.supervisor}, file.shared->kernel_fd, path);
+  }
   if (file.kind != Descriptor::Kind::pipe && !(state.flags & O_PATH)) state.flags |= kLargeFile;
   facts.flags = state.flags | (file.cloexec ? O_CLOEXEC : 0);
   if (file.kind == Descriptor::Kind::share) {

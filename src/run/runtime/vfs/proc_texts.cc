@@ -267,7 +267,7 @@ long read_once_named(const char* path, const ProcName& name, const Standing& who
 }
 
 void add_octal(uint64_t number, Text& text) {
-  for (int digit = (static_cast<int>(std::bit_width(number)) + 2) / 3; digit >= 0; digit--)
+  for (int digit = (static_cast<int>(std::bit_width(number | 1)) + 2) / 3; digit >= 0; digit--)
     text.add(Decimal(number >> 3 * digit & 7));
 }
 

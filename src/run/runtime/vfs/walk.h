@@ -52,6 +52,7 @@ class Walk {
   long at_program();
   long at_shared_file(SharedFile file, std::string_view rest);
   long leave_to_kernel();
+  long at_borrowed_end();
 
   Target& target_;
   bool follow_;

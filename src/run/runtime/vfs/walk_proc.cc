@@ -1,6 +1,7 @@
 #include "run/runtime/vfs/inherited_names.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/other_processes.h"
+#include "run/runtime/vfs/pipe_placeholders.h"
 #include "run/runtime/vfs/proc_view.h"
 #include "run/runtime/vfs/running_programs.h"
 #include "run/runtime/vfs/walk.h"
@@ -56,6 +57,11 @@ long Walk::leave_to_kernel() {
   return result;
 }
 
+long Walk::at_borrowed_end() {
+  AHEAD_PASS(go_on({"/proc/thread-self/fd/", Decimal(target_.anchor.get())}));
+  return leave_to_kernel();
+}
+
 // `path` follows /proc/self.
 long Walk::in_own_proc(std::string_view path) {
   using OwnLink = Target::OwnLink;
@@ -76,6 +82,10 @@ long Walk::in_own_proc(std::string_view path) {
       target_.fd = fd;
     }
     note_if_inherited_from_share(descriptor(fd), target_);
+    if (stands_in_for_pipe(fd)) {
+      target_.fd = fd;
+      return borrow_real_end(process().pid, descriptor(fd), target_) ?: at_borrowed_end();
+    }
   } else if (name == "task") {
     // After a rollback a thread has another id than the one that it knows.
     const Thread* named =
@@ -188,7 +198,11 @@ long Walk::in_anothers_proc(std::string_view path) {
                            : find_cwd_of(target_.proc, file);
     // The kernel's descriptor is right, or else is a placeholder that cannot be opened.
     if (found != -EACCES || !is_descriptor) AHEAD_PASS(found);
-    if (has_runtime && is_descriptor && found == 0) file = SharedFile::of(entry);
+    if (has_runtime && is_descriptor && found == 0) {
+      file = SharedFile::of(entry);
+      if (path.empty()) AHEAD_PASS(borrow_real_end(target_.proc.pid, entry, target_));
+      if (target_.pipe_behind_placeholder) return at_borrowed_end();
+    }
     if (!stops && file.ino != Ino::none) return at_shared_file(file, path);
     if (stops) target_.own_link = Target::OwnLink::anothers_file, target_.linked = file;
     if (stops) note_if_inherited_from_share(entry, target_);

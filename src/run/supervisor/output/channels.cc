@@ -63,12 +63,23 @@ void put_in_front(const Fd& both, std::string bytes) {
   if (::write(both.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) required({});
 }
 
-// The process that is making it real does the rest.
-void move_bytes_into_kernel(Pipe& pipe) REQUIRES_JOB_LOCK {
-  const Fd both(::open(link_to(pipe.path_fd).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
-  if (!both) required({});
-  put_in_front(both, drain(pipe));
-  job().journal.progress.notify();
+// Its ends have been the supervisor's since it was made. Either may have been closed.
+void refill_pipe(Pipe& pipe) REQUIRES_JOB_LOCK {
+  int any = -1;
+  for (const Description* end : {pipe.reader(), pipe.writer()}) {
+    if (end && end->kernel_fd >= 0) ::fcntl(any = end->kernel_fd, F_SETFL, end->state.flags);
+  }
+  if (any < 0) required({});
+  if (pipe.capacity != kPipeBytes) ::fcntl(any, F_SETPIPE_SZ, pipe.capacity);
+  if (pipe.unread() == 0) return;
+  // The program may have given it a mode that would keep us out.
+  struct stat status {};
+  const bool is_shut =
+      ::access(link_to(any).c_str(), R_OK | W_OK) < 0 && ::fstat(any, &status) == 0;
+  if (is_shut) ::fchmod(any, S_IRUSR | S_IWUSR);
+  put_in_front(required(Fd(::open(link_to(any).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC))),
+               drain(pipe));
+  if (is_shut) ::fchmod(any, status.st_mode);
 }
 
 void give_to(Description& end, Fd real) REQUIRES_JOB_LOCK {
@@ -214,16 +225,25 @@ void close_adopted_ends() REQUIRES_JOB_LOCK {
     }
   });
   for (const auto& [end, count] : adopters) {
-    const bool is_spare = end->pipe->is_replaced() && end->pipe->kind != Pipe::Kind::process &&
-                          count == end->holders && end->last_use <= job().journal.released;
+    const bool is_spare = end->pipe->is_pipe_or_fifo() && count == end->holders &&
+                          end->last_use <= job().journal.released;
     if (!is_spare || end->kernel_fd < 0) continue;
     ::close(end->kernel_fd.exchange(-1));
     job().supervisor_files.remove(std::exchange(end->is_counted, false));
   }
 }
 
+bool has_copy_of_an_end(const Pipe& pipe) {
+  return (pipe.reader() && pipe.reader()->kernel_fd >= 0) ||
+         (pipe.writer() && pipe.writer()->kernel_fd >= 0);
+}
+
 bool is_ready_to_turn(const Pipe& pipe) {
-  return pipe.nature == Pipe::Nature::turning_real && pipe.may_turn_real();
+  const auto is_on_its_way = [&](const Description* end) {
+    return pipe.kind == Pipe::Kind::pipe && end && end->holders > 0 && end->kernel_fd < 0;
+  };
+  return pipe.nature == Pipe::Nature::turning_real && pipe.may_turn_real() &&
+         !is_on_its_way(pipe.reader()) && !is_on_its_way(pipe.writer());
 }
 
 }  // namespace
@@ -421,7 +441,7 @@ void Channels::tend(Position through) {
   std::vector<Pipe*> fifos;
   {
     const JobLock lock;
-    if (!job().supervisor_files.has_room(SupervisorFiles::Claim::optional)) close_adopted_ends();
+    bool keeps_real_pipe = false;
     for (Pipe& pipe : job().channels) {
       if (pipe.kind == Pipe::Kind::fifo && pipe.nature != Pipe::Nature::real)
         fifos.push_back(&pipe);
@@ -429,8 +449,8 @@ void Channels::tend(Position through) {
                          pipe.kind != Pipe::Kind::fifo;
       if (pipe.kind == Pipe::Kind::process && (turns || pipe.nature == Pipe::Nature::real))
         tend_pidfd(pipe);
-      if (pipe.kind == Pipe::Kind::pipe && pipe.path_fd >= 0 && pipe.unread() > 0)
-        move_bytes_into_kernel(pipe);
+      if (turns && pipe.kind == Pipe::Kind::pipe) refill_pipe(pipe);
+      keeps_real_pipe |= pipe.kind == Pipe::Kind::pipe && has_copy_of_an_end(pipe);
       if (turns && pipe.socket) refill_pair(pipe);
       // An offer that nobody has taken up.
       if (pipe.is_connection() && pipe.nature == Pipe::Nature::real && pipe.path_fd >= 0) {
@@ -440,6 +460,8 @@ void Channels::tend(Position through) {
       if (turns && pipe.terminal) keep_slave(refill_terminal(pipe));
       if (turns) pipe.finish_turning_real();
     }
+    if (keeps_real_pipe || !job().supervisor_files.has_room(SupervisorFiles::Claim::optional))
+      close_adopted_ends();
   }
 
   has_fifos_ = !fifos.empty();

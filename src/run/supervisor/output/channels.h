@@ -3,7 +3,8 @@
 // Turning real. A FIFO or a pidfd that has been frozen gets a real counterpart here,
 // with the bytes that were unread. Each end's Description keeps its descriptor as `kernel_fd`, for
 // its holders to fetch, until it is closed. If descriptors are short, only until they all have.
-// A terminal or a socket pair only gets its bytes.
+// A pipe's ends have been here from its start, and stay until every holder has fetched them. It
+// only gets its bytes, as a terminal or a socket pair does.
 //
 // Outsiders at a FIFO. The job's opens of its own FIFO never reach the kernel, so an outsider who
 // opened the other side would wait for ever. Therefore, once such an open is confirmed, the
