@@ -69,8 +69,8 @@ A replaced client's lost locks used to be told from new opens by their node. The
 | Kill those that map the file | `mmap` sends no request, so a descriptor is as good |
 | **Kill those that map it or can, if another user has it open** | Kept |
 
-Killing alone is late, since `user revoke` waits for no host. So a page is saved only after the servers have answered, since it left the kernel, for everybody who could store to it. Without that, Eve's store behind a cut link was saved in Alice's name, in both of two runs.
+Killing alone is late, since the servers bar the user before a host hears of it. So a page is saved only after the servers have answered, since it left the kernel, for everybody who could store to it. Without that, Eve's store behind a cut link was saved in Alice's name, in both of two runs.
 New bytes are given to the kernel only after the same question. A page that a revoked user may have stored to is dropped, with an error for the others, since nothing tells their stores apart. A descriptor that the search cannot find, as in a socket, keeps
-those refusals up until it is closed. [One window is left](cannot-fix/revoke1.md).
+those refusals up until it is closed. The command now [waits for the hosts](bugs/revoke-returned-before-a-shared-host-had-heard.md) too.
 
 Our first version gave the next opener `EIO` for the revoked user's dropped stores, by two separate ways: the table of untold losses, and the kernel's own error on the inode. Our first test of new bytes passed with the guard taken out, since the host had heard by then. It now cuts the link.

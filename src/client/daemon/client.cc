@@ -379,6 +379,12 @@ class Daemon final : public Client {
     return *reply->outline;
   }
 
+  Result<std::vector<Revoke>> tell_host_roll(const TellHostRoll& roll) override {
+    auto reply = ask(roll);
+    AHEAD_TRY(reply);
+    return std::move(reply->revocations);
+  }
+
   void hold(Ino ino) override {
     asio::post(io_, [this, ino] { engine_.hold(ino); });
   }

@@ -163,6 +163,8 @@ class Client {
   virtual Result<Space> space(Ino in) = 0;
   // So does this, which is only for a gateway: see FetchOutline.
   virtual Result<Inode> outline(Ino ino) = 0;
+  // And this, which is only for a shared host. It gives the revocations that bar any of the users.
+  virtual Result<std::vector<Revoke>> tell_host_roll(const TellHostRoll& roll) = 0;
   // What the quotas of the inode's volume allowed at the last verdict. Nothing if none applied.
   virtual std::optional<uint64_t> room_in(Ino ino) const = 0;
   // Whether its servers were refusing writes for want of disk, when they were last heard from.

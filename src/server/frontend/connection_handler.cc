@@ -126,6 +126,7 @@ ConnectionHandler::ConnectionHandler(Services& services, std::shared_ptr<Connect
   caller_->user = connection_->peer().user;
   caller_->is_server = connection_->peer().is_server();
   caller_->backs_up = connection_->peer().backs_up;
+  if (peer().host) caller_->host = std::make_shared<Principal>(peer());
   if (peer().host && peer().host->is_gateway) caller_->handles->make_a_gateways();
   services_.counters.connections++;
   audit(*connection_, caller_->is_server ? AuditEvent::administration : AuditEvent::connection,

@@ -28,6 +28,7 @@ bool Sequencer::answers(const Request& request) {
          std::holds_alternative<ReportReads>(request.question) ||
          std::holds_alternative<LeaseInos>(request.question) ||
          std::holds_alternative<ManageVolumes>(request.question) ||
+         std::holds_alternative<TellHostRoll>(request.question) ||
          std::holds_alternative<Revoke>(request.question) || is_roots_order(request.question);
 }
 
@@ -99,6 +100,7 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
     return reply;
   }
   if (options_.volume != VolumeId::root) return {.id = id, .error = EINVAL};
+  if (const auto* told = std::get_if<TellHostRoll>(&question)) return keep_roll(caller, id, *told);
   number_leases_.skip_past(options_.highest_lease());
   const std::optional<Ino> lease = number_leases_.grant(caller.user.uid, now_);
   if (!lease) return {.id = id, .error = ENOSPC};
@@ -204,6 +206,34 @@ Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) 
   state_.keep();
   last_revocation_ = state_.open_position();
   return {.id = id};
+}
+
+Reply Sequencer::keep_roll(const Caller& caller, uint64_t id, const TellHostRoll& told) {
+  constexpr size_t kMostUsers = 65'536;
+  if (!caller.host) return {.id = id, .error = EACCES};
+  const Principal& host = *caller.host;
+  const ShareRow* const share = state_.find(share_key());
+  if (!share || share->cluster_version() < kHostRollsVersion || told.users.size() > kMostUsers ||
+      std::max(host.name.size(), told.machine.size()) > kMaxName)
+    return {.id = id, .error = EINVAL};
+  std::optional<HostRoll> roll;
+  if (!told.users.empty()) {
+    roll = {host.name,    uint64_t(host.serial), host.generation,
+            host.expires, told.machine,          told.users};
+  }
+  const auto key = host_roll_key(told.daemon, host.name);
+  if (const HostRoll* const stored = state_.find(key); stored ? *stored != roll : bool(roll)) {
+    state_.change(key) = std::move(roll);
+    state_.keep();
+  }
+  Reply reply{.id = id};
+  for (const HostUser& user : told.users) {
+    Revoke bar{.name = name_of_uid(user.uid)};
+    const RevokedRow* const row = state_.find(revoked_key(bar));
+    bar.generation = row ? row->generation : 0;
+    if (bars_hosts(bar.generation)) reply.revocations.push_back(std::move(bar));
+  }
+  return reply;
 }
 
 }  // namespace ahead::server

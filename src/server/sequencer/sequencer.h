@@ -229,6 +229,7 @@ class Sequencer {
   Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
   Reply note_reads(const Caller& caller, uint64_t id, const ReportReads& report);
   Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
+  Reply keep_roll(const Caller& caller, uint64_t id, const TellHostRoll& told);
   void note_read(const Caller& caller, Reach& reach, const PastRead& read, StreamId reader,
                  Facts* facts);
   // Returns the entry that the answer waits for.

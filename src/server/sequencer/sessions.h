@@ -11,6 +11,7 @@
 
 #include "server/sequencer/state/state_cache.h"
 #include "server/store/access.h"
+#include "wire/trust/credentials.h"
 
 namespace ahead::server {
 
@@ -18,7 +19,7 @@ using Respond = std::function<void(ToClient)>;
 
 struct Asker;
 
-// One connection, as the sequencer knows it. Its owner sets the first three, and touches nothing
+// One connection, as the sequencer knows it. Its owner sets the first four, and touches nothing
 // else.
 struct Caller {
   // The ids of a stream's last batches on this connection to pass, and not to.
@@ -32,7 +33,8 @@ struct Caller {
 
   Identity user;
   bool is_server = false;
-  bool backs_up = false;  // see Principal
+  bool backs_up = false;                  // see Principal
+  std::shared_ptr<const Principal> host;  // if a shared host vouches for the user
   std::shared_ptr<Handles> handles = std::make_shared<Handles>();
   SessionId session{};
   uint64_t connection = 0;

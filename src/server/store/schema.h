@@ -38,6 +38,7 @@ enum class Table : char {
   patches = 'd',
   freeze = 'F',
   append_ends = 'e',
+  host_rolls = 'h',  // from version 13 on
   inodes = 'i',
   locks = 'l',
   share = 'm',
@@ -393,6 +394,9 @@ inline Key<RevokedRow> revoked_key(const Revoke& order) {
 inline Revoke revocation_in(std::string_view key, std::string_view value) {
   const RevokedRow row = decode<RevokedRow>(value).value_or(RevokedRow{});
   return {number_of(key), std::string(rest_of(key)), row.generation};
+}
+inline Key<HostRoll> host_roll_key(uint64_t daemon, std::string_view host) {
+  return {Table::host_rolls, daemon, host};
 }
 // Of the lease that holds this inode or stream number.
 inline Key<LeaseRow> lease_key(uint64_t number) { return {Table::leases, number / kLeaseInos}; }

@@ -32,11 +32,13 @@ std::string client_config(const std::vector<std::string>& servers, bool is_for_h
 // What the servers have revoked. They know of revocations made from any copy of the folder.
 class Revocations {
  public:
-  static Result<Revocations> ask(client::DirectLink& servers) {
-    auto reply = servers.ask(ListRevocations{});
+  static Result<Revocations> ask(client::DirectLink& servers,
+                                 const ListRevocations& question = {}) {
+    auto reply = servers.ask(question);
     AHEAD_TRY(reply);
     Revocations known;
     known.all_ = std::move(reply->revocations);
+    known.rolls_ = std::move(reply->rolls);
     known.are_the_servers_ = true;
     known.are_awaited_ = reply->awaits_revocations;
     return known;
@@ -67,7 +69,13 @@ class Revocations {
     return std::ranges::count(all_, static_cast<uint64_t>(serial), &Revoke::serial) > 0;
   }
 
+  bool cover(const HostRoll& host) const {
+    return host.generation < generation_of(host.name) || have_heard_of(Serial{host.serial});
+  }
+  const std::vector<HostRoll>& rolls() const { return rolls_; }
+
  private:
+  std::vector<HostRoll> rolls_;
   std::vector<Revoke> all_;
   bool are_the_servers_ = false, are_awaited_ = false;
 };
@@ -227,6 +235,41 @@ std::set<uint32_t> uids_to_bar(const std::string& name, const std::vector<Issued
   return uids;
 }
 
+// Only a host can take from a user the pages that they have in common with others there.
+Status await_hosts(const Arguments& arguments, client::DirectLink& root,
+                   const std::vector<Revoke>& orders) {
+  const auto patience = arguments.duration("--patience");
+  AHEAD_TRY(patience);
+  std::map<uint32_t, Generation> bars;
+  ListRevocations question;
+  for (const Revoke& order : orders) {
+    const std::optional<uint32_t> uid = uid_named_by(order.name);
+    if (uid && bars.emplace(*uid, order.generation).second) question.rolls_with.push_back(*uid);
+  }
+  const auto is_held = [&](const HostUser& user) { return user.ended_for < bars[user.uid]; };
+  for (const auto end = Clock::now() + *patience; !bars.empty();
+       std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
+    const auto known = Revocations::ask(root, question);
+    if (!known) return Error{EIO, "no shared host has confirmed that: " + known.error().message};
+    std::string silent;
+    for (const HostRoll& host : known->rolls()) {
+      // Nobody is admitted on a host that is shut out itself.
+      if (known->cover(host) || host.expires < wall_time().count()) continue;
+      if (std::ranges::any_of(host.users, is_held))
+        silent +=
+            concat(silent.empty() ? "" : ", ", host.name, " (", std::quoted(host.machine), ")");
+    }
+    if (silent.empty()) break;
+    if (Clock::now() < end) continue;
+    return Error{ETIMEDOUT,
+                 "these shared hosts have not confirmed that, so the user's old mappings there may "
+                 "still share memory with other users': " +
+                     silent +
+                     ". Run this again when they are back, or revoke a host that is gone for good"};
+  }
+  return {};
+}
+
 Status revoke(const Arguments& arguments) {
   const std::string word = arguments.text("NAME"), authority = authority_of(arguments);
   auto listed = read_register(authority);
@@ -294,6 +337,9 @@ Status revoke(const Arguments& arguments) {
       std::cout << "Revoked every certificate of " << word << "'s, wherever it was issued.\n";
     }
   }
+  if (const Status ended = await_hosts(arguments, **servers, orders); !ended)
+    return Error{ended.error().code,
+                 "the servers refuse " + word + ", but " + ended.error().message};
   return {};
 }
 
@@ -390,7 +436,8 @@ std::vector<Command> user_commands() {
         // Off, so that a mistyped name is an error. Give it for a certificate that another copy of
         // the folder issued. There is no gain to measure. See journal/administration.md.
         {"--unlisted", "Revoke it even if this copy of the folder never issued it"},
-        {"--patience TIME", "How long to look for the sequencer", "30s"}},
+        {"--patience TIME", "How long to look for the sequencer, and to wait for shared hosts",
+         "30s"}},
        revoke},
       {"user list", "Show the certificates that this folder has issued", {folder, briefly}, list},
       {"user admit",

@@ -9,6 +9,7 @@
 
 #include "wire/protocol/batch.h"
 #include "wire/protocol/facts.h"
+#include "wire/protocol/host_roll.h"
 #include "wire/protocol/leases.h"
 #include "wire/protocol/lineage.h"
 #include "wire/protocol/quotas.h"
@@ -182,7 +183,10 @@ struct LeaseInos {
 
 // Only for root. Answered with Reply::revocations.
 struct ListRevocations {
+  std::vector<uint32_t> rolls_with;  // Reply::rolls is to have those with any of these uids
+
   AHEAD_FIELDS()
+  AHEAD_ADDED_FIELDS(rolls_with)
 };
 
 // Only for root. As a FetchTree of the whole volume at one moment, with Reply::all_xattrs.
@@ -266,7 +270,7 @@ struct Request {
                    TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases,
                    ListRevocations, ReportReads, ManageVolumes, ListQuotas, SetQuota, CountUsage,
                    CorrectUsage, ListSnapshots, CreateSnapshot, DeleteSnapshot, ScheduleSnapshots,
-                   FetchVersions, FenceStream, FetchOutline>;
+                   FetchVersions, FenceStream, FetchOutline, TellHostRoll>;
 
   uint64_t id = 0;
   Question question;
@@ -314,11 +318,12 @@ struct Reply {
   std::optional<Inode> outline;
   bool is_difference = false;  // see FetchBackup
   std::vector<std::string> xattr_names;
+  std::vector<HostRoll> rolls;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
   AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions,
-                     point, awaits_revocations, applied, outline, is_difference, xattr_names)
+                     point, awaits_revocations, applied, outline, is_difference, xattr_names, rolls)
 };
 
 }  // namespace ahead::inline wire

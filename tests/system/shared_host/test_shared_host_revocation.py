@@ -1,4 +1,5 @@
 """P92 on a shared host, whose users have a file's pages in common."""
+import contextlib
 import os
 import select
 import signal
@@ -30,6 +31,12 @@ def host(lab, centre):
 
 def revoke_eve(lab):
     ahead(f"user revoke {lab.folder} uid:{EVE}")
+
+
+def revoke_eve_unheard(lab):
+    """The servers refuse her, but the command cannot say that she holds nothing more."""
+    errors = ahead(f"user revoke {lab.folder} uid:{EVE} --patience 3s", status=1).errors
+    assert "have not confirmed" in errors and "farm" in errors
 
 
 def is_killed(user):
@@ -65,7 +72,7 @@ def test_a_store_from_before_the_host_has_heard_is_not_saved_in_another_users_na
     alice, eve = session(host, ALICE), session(host, EVE)
     eve(MAP), alice(MAP)
     host.link("--cut")
-    revoke_eve(lab)
+    revoke_eve_unheard(lab)
     assert eve("view.write(b'forged')") == "6"
     alice.program.tell("view.flush()\n")
     host.link("--heal")
@@ -80,7 +87,7 @@ def test_a_write_from_before_the_host_has_heard_never_reaches_the_old_mapping(la
     alice, eve = session(host, ALICE), session(host, EVE)
     alice("(reader := os.open('notes', 0)), (writer := os.open('notes', os.O_RDWR)), os.pread(reader, 6, 0)"), eve(MAP)
     host.link("--cut")
-    revoke_eve(lab)
+    revoke_eve_unheard(lab)
     assert alice("os.write(writer, b'secret')") == "6"
     process = alice.program.process
     alice.program.tell("os.read(reader, 6)\n")
@@ -106,29 +113,50 @@ def test_a_descriptor_that_outlives_her_processes_keeps_the_file_from_being_save
     assert session(host, BOB)(f"{MAP}, view.write(b'S'), view.flush()") == "(b'secret', 1, None)"
 
 
-@pytest.mark.known_bug("revoke1")
-def test_a_revoked_user_sees_no_store_of_anothers_while_the_host_has_yet_to_hear(lab, host):
-    """Neither the store nor the load sends a request, and `user revoke` waits for no host."""
+def assert_parted(alice, eve):
+    alice("view.write(b'secret')")
+    with contextlib.suppress(BrokenPipeError):
+        eve.program.tell("view[:], view.write(b'forged')\n")
+    assert eve.program.finish(-signal.SIGKILL).output == ""
+    assert alice("view[:]") == "b'secret'"
+
+
+def test_her_mapping_is_gone_when_the_command_returns(lab, centre):
+    host = lab.shared_host("farm", rtt="200ms")
     alice, eve = session(host, ALICE), session(host, EVE)
     alice(MAP), eve(MAP)
-    host.link("--cut")
     revoke_eve(lab)
-    alice("view.write(b'secret')")
-    seen = eve("view[:]")
+    host.link("--cut")
+    assert_parted(alice, eve)
     host.link("--heal")
-    assert seen != "b'secret'"
 
 
-@pytest.mark.known_bug("revoke1")
-def test_nobody_reads_a_revoked_users_store_while_the_host_has_yet_to_hear(lab, host):
+def test_the_command_fails_until_a_host_that_was_cut_off_has_ended_her_mapping(lab, host):
+    other = lab.shared_host("elsewhere")
     alice, eve = session(host, ALICE), session(host, EVE)
-    eve(MAP), alice("(view := mmap.mmap(os.open('notes', 0), 0, prot=mmap.PROT_READ))[:]")
-    host.link("--cut")
-    revoke_eve(lab)
-    eve("view.write(b'forged')")
-    seen = alice("view[:]")
+    alice(MAP), eve(MAP), session(other, BOB)(MAP)
+    host.link("--cut"), other.link("--cut")
+    lab.server(1, "stop"), lab.server(1, "start")  # the servers remember whom each host acts for
+    errors = ahead(f"user revoke {lab.folder} uid:{EVE} --patience 5s", status=1).errors
+    assert "farm" in errors and "elsewhere" not in errors
     host.link("--heal")
-    assert seen == "b'public'"
+    revoke_eve(lab)
+    assert_parted(alice, eve)
+    revoke_eve(lab)
+    other.link("--heal")
+
+
+@pytest.mark.parametrize("end", ["stopped", "restarted", "revoked"])
+def test_the_command_waits_for_no_host_that_has_ceased_to_act_for_her(lab, host, end):
+    assert Login(host, EVE).plain("cat notes").output == "public"
+    host.daemon("stop" if end == "stopped" else "kill")
+    if end != "stopped":
+        revoke_eve_unheard(lab)
+    if end == "restarted":
+        host.daemon("start")
+    if end == "revoked":
+        ahead(f"user revoke {lab.folder} farm")
+    revoke_eve(lab)
 
 
 LISTENS = {

@@ -233,6 +233,7 @@ Mount::~Mount() {
       std::async(std::launch::async | std::launch::deferred, &FolderLocks::give_up_unused_claims,
                  &state_.folder_locks);
   giving_up.wait_until(std::min(deadline, Clock::now() + 2s));
+  if (state_.host) state_.host->roll().leave();
   bool has_jobs = false;
   for (MountState* user : state_.all_users()) {
     has_jobs |= user->share.client().has_jobs();
@@ -245,6 +246,7 @@ Mount::~Mount() {
   for (MountState* user : state_.all_users()) user->self_access.end();
   state_.watchers.end();
   refresher_ = {};
+  if (state_.host) state_.host->roll().end();
   if (state_.host) state_.host->revoked_users().end();
   if (workers_) workers_->stop();
   if (loop_.joinable()) loop_.join();

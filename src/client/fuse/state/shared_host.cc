@@ -125,7 +125,8 @@ Time changed_at(const std::string& path) {
 Result<SharedHost::Started> SharedHost::start_client(ClientConfig config, Credentials host,
                                                      const LocalUser& caller,
                                                      const std::string& folder,
-                                                     std::weak_ptr<RevokedUsers> revoked_users) {
+                                                     std::weak_ptr<RevokedUsers> revoked_users,
+                                                     const std::shared_ptr<HostRollKeeper>& roll) {
   const uid_t uid = caller.uid;
   const Result<Account> account = uid == 0 ? Account{} : look_up_account(uid);
   if (!account) AHEAD_TRY(take_place_without_account(uid));
@@ -147,13 +148,28 @@ Result<SharedHost::Started> SharedHost::start_client(ClientConfig config, Creden
   config.cache_bytes = config.user_cache_bytes;
   AHEAD_TRY(make_passable_folder(config.folder));
   Started started{*tls};
-  started.revocation = std::make_unique<OwnRevocation>((*tls)->context(),
-                                                       [revoked_users = std::move(revoked_users)] {
-                                                         if (const auto all = revoked_users.lock())
-                                                           all->wake();
-                                                       });
+  started.revocation = std::make_unique<OwnRevocation>(
+      (*tls)->context(), [revoked_users = std::move(revoked_users), keeper = std::weak_ptr(roll)] {
+        if (const auto all = revoked_users.lock()) all->wake();
+        if (const auto living = keeper.lock()) living->wake();
+      });
+  // Root and nobody cannot be barred, and a gateway's users have no pages here.
+  const bool enrols = user.uid != 0 && user.uid != kNobody.uid && !holder->host->is_gateway;
+  if (enrols) roll->enrol(user.uid);
   AHEAD_TRY(assign(started.client, Client::start(config)));
+  if (enrols) AHEAD_TRY(roll->await_enrolment(user.uid));
   return started;
+}
+
+// A user's own client hears of it too, but perhaps later, and not if it has been replaced.
+void SharedHost::set_barred(uint32_t uid, bool is_barred) {
+  const auto note = [&](const User& user) {
+    if (!user.revocation || user.tls->self().user.uid != uid) return;
+    (is_barred ? OwnRevocation::note_revoked : OwnRevocation::note_accepted)(user.tls->context());
+  };
+  const std::shared_lock lock(mutex_);
+  for (const auto& [local_uid, user] : users_) note(user);
+  std::ranges::for_each(replaced_, note);
 }
 
 void SharedHost::follow_renewal() {
@@ -201,8 +217,8 @@ Result<std::unique_ptr<SharedHost>> SharedHost::start(const ClientConfig& config
     const auto keep_running = asio::make_work_guard(io);
     io.run();
   });
-  auto roots =
-      start_client(host->config_, credentials, {}, folder_of(config, 0), host->revoked_users_);
+  auto roots = start_client(host->config_, credentials, {}, folder_of(config, 0),
+                            host->revoked_users_, host->roll_);
   AHEAD_TRY(roots);
   host->roots_revocation_ = std::move(roots->revocation);
   host->roots_client_ = std::move(roots->client);
@@ -257,6 +273,9 @@ Status SharedHost::serve(MountState& own, const std::string& path) {
   if (MountTraits::is_exported)
     return {};  // a job could name any inode: see HostPolicy::is_gateway
   revoked_users_->begin(own);
+  roll_->begin(*roots_client_, config_.folder,
+               {.set_barred = std::bind_front(&SharedHost::set_barred, this),
+                .end_holders = [this, &own] { revoked_users_->sweep_now(own); }});
   AHEAD_TRY(listen_at(job_acceptor_, address_in(folder_, kSocketName), 0666));
   asio::post(io_, [this] { accept_jobs(); });
   return {};
@@ -319,9 +338,10 @@ Result<MountState*> SharedHost::try_to_start(User& user, const LocalUser& caller
                                    ? folder_of(config_, uid)
                                    : concat(config_.folder, kReplacements, "/", uid, "-", earlier);
     std::packaged_task<Result<Started>()> start([config = config_, credentials = credentials_,
-                                                 caller, folder, earlier,
+                                                 caller, folder, earlier, roll = roll_,
                                                  revoked_users = std::weak_ptr(revoked_users_)] {
-      Result<Started> started = start_client(config, credentials, caller, folder, revoked_users);
+      Result<Started> started =
+          start_client(config, credentials, caller, folder, revoked_users, roll);
       if (started && earlier == 0)
         started->replay = std::make_unique<SpoolReplay>(*started->client, folder);
       return started;

@@ -15,6 +15,7 @@
 #include <future>
 #include <shared_mutex>
 
+#include "client/fuse/state/host_roll_keeper.h"
 #include "client/fuse/state/revoked_users.h"
 #include "client/fuse/writeback/spool_replay.h"
 #include "client/office/office_cache.h"
@@ -45,6 +46,7 @@ class SharedHost {
   // Whether any of those but root is `nobody` on the share.
   bool has_squashed_users() const { return has_squashed_users_; }
   RevokedUsers& revoked_users() { return *revoked_users_; }
+  HostRollKeeper& roll() { return *roll_; }
 
  private:
   struct Started {
@@ -65,7 +67,9 @@ class SharedHost {
 
   static Result<Started> start_client(ClientConfig config, Credentials host,
                                       const LocalUser& caller, const std::string& folder,
-                                      std::weak_ptr<RevokedUsers> revoked_users);
+                                      std::weak_ptr<RevokedUsers> revoked_users,
+                                      const std::shared_ptr<HostRollKeeper>& roll);
+  void set_barred(uint32_t uid, bool is_barred);
   // A client is one uid on the share all its life. If renewed credentials make its user somebody
   // else there, this ends it, and their next call starts another.
   void follow_renewal();
@@ -89,6 +93,7 @@ class SharedHost {
   std::thread thread_;
 
   const std::shared_ptr<RevokedUsers> revoked_users_ = std::make_shared<RevokedUsers>();
+  const std::shared_ptr<HostRollKeeper> roll_ = std::make_shared<HostRollKeeper>();
   std::unique_ptr<OwnRevocation> roots_revocation_;
   std::unique_ptr<Client> roots_client_;
   mutable std::shared_mutex mutex_;

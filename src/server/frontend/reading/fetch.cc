@@ -134,11 +134,21 @@ void Fetch::begin(const FetchBackup& question) {
   }
 }
 
-void Fetch::begin(const ListRevocations&) {
+void Fetch::begin(const ListRevocations& question) {
   if (!user_.is_root()) return refuse(EACCES);
   reply_.awaits_revocations = state_.get(share_key()).value_or(ShareRow{}).awaits_revocations;
   state_.scan(prefix_of(Table::revoked), {}, [this](auto key, auto value) {
     reply_.revocations.push_back(revocation_in(key, value));
+    return true;
+  });
+  if (question.rolls_with.empty()) return;
+  state_.scan(prefix_of(Table::host_rolls), {}, [&](auto, auto value) {
+    std::optional<HostRoll> roll = state_.parse<HostRoll>(value);
+    if (!roll) return refuse(EIO), false;
+    std::erase_if(roll->users, [&](const HostUser& user) {
+      return std::ranges::count(question.rolls_with, user.uid) == 0;
+    });
+    if (!roll->users.empty()) reply_.rolls.push_back(*std::move(roll));
     return true;
   });
 }
