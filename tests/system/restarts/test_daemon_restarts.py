@@ -42,10 +42,11 @@ def test_a_job_carries_on_with_the_next_daemon(lab, ending):
 
 
 @ENDINGS
+@pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("call", ["cat file", "cat $LINK", "mkfifo fifo; chgrp $(id -g) fifo; stat -f . >/dev/null; cat file",
                                   f"{BIN}/ahead run --wait -- cat file"], ids=["guess", "link", "mount", "plain"])
 def test_what_needs_the_share_waits_while_there_is_no_daemon_and_the_rest_does_not(lab, ending, call):
-    office = lab.client("office", settings=["read_leases = false"])
+    office = lab.client("office")
     (lab.scratch / "link").symlink_to(office.mount / "file")
     job = start(office, f"LINK={lab.scratch}/link; echo there >file; echo ready; read; /bin/echo local; {call}")
     office.daemon(ending), job.tell()
