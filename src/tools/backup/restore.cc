@@ -106,6 +106,13 @@ class ShareRestore {
   }
 
  private:
+  // One connection for the questions that come again with each volume. Its welcome() grows old, and
+  // a batch needs a link of its own, whose stream has not been silent for hours.
+  Result<client::DirectLink*> ask_root() const {
+    if (!root_) AHEAD_TRY(assign(root_, reach_as_administrator(arguments_)));
+    return root_.get();
+  }
+
   VolumeId last_in_backup() const {
     return volume_of(std::ranges::max(backup_.volumes(), {}, &BackupVolume::root).root);
   }
@@ -182,7 +189,7 @@ class ShareRestore {
     const VolumeId last =
         are_all_restored ? head->last_retired : std::max(head->last_retired, last_in_backup());
     if (last == VolumeId::root) return {};
-    const auto root = reach_as_administrator(arguments_);
+    const auto root = ask_root();
     AHEAD_TRY(root);
     AHEAD_TRY(change_volume_table(arguments_, **root, [&](VolumeTable& now) {
       if (are_all_restored) {
@@ -208,7 +215,7 @@ class ShareRestore {
   }
 
   Result<bool> has_begun(VolumeId id, const BackupVolume& volume) const {
-    const auto root = reach_as_administrator(arguments_);
+    const auto root = ask_root();
     AHEAD_TRY(root);
     const auto marker = find_marker(**root);
     AHEAD_TRY(marker);
@@ -278,7 +285,7 @@ class ShareRestore {
   }
 
   Result<VolumeTable> table() const {
-    const auto link = reach_as_administrator(arguments_);
+    const auto link = ask_root();
     AHEAD_TRY(link);
     return read_volume_table(arguments_, **link);
   }
@@ -316,7 +323,7 @@ class ShareRestore {
   // A new one goes on the group of the same number, if this cluster has one. It is closed to users.
   Result<VolumeId> find_or_create(const BackupVolume& volume) {
     AHEAD_TRY(name_lacking_above(volume));
-    const auto root = reach_as_administrator(arguments_);
+    const auto root = ask_root();
     AHEAD_TRY(root);
     const auto before = read_volume_table(arguments_, **root);
     AHEAD_TRY(before);
@@ -383,7 +390,7 @@ class ShareRestore {
   // The table takes them to the volumes that are not restored, whenever those are up.
   Status revoke_in_rest_of_share() {
     if (revoked_.empty() || std::exchange(has_revoked_, true)) return {};
-    const auto root = reach_as_administrator(arguments_);
+    const auto root = ask_root();
     AHEAD_TRY(root);
     for (const Revoke& order : revoked_) AHEAD_TRY((*root)->ask(order));
     AHEAD_TRY(revoke_in_table(arguments_, **root, revoked_));
@@ -436,11 +443,13 @@ class ShareRestore {
     if (own.cluster == root.welcome().cluster && !is_vouched_for) return {};
     const auto is_half_restored = has_unfinished_restore(**link, own.root.ino);
     AHEAD_TRY(is_half_restored);
-    return set_record(root, *marker, record_of_survival(id), !*is_half_restored);
+    const auto writer = reach_as_administrator(arguments_);
+    AHEAD_TRY(writer);
+    return set_record(**writer, *marker, record_of_survival(id), !*is_half_restored);
   }
 
   Result<bool> is_noted_survivor(VolumeId id) const {
-    const auto root = reach_as_administrator(arguments_);
+    const auto root = ask_root();
     AHEAD_TRY(root);
     const auto marker = find_marker(**root);
     AHEAD_TRY(marker);
@@ -535,6 +544,7 @@ class ShareRestore {
 
   const Arguments& arguments_;
   const BackupChain& backup_;
+  mutable std::unique_ptr<client::DirectLink> root_;
   const Hash fingerprint_ = backup_.newest().fingerprint();
   const std::vector<Revoke> revoked_;
   const std::string marker_ = marker_for(backup_);
