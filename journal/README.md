@@ -58,6 +58,7 @@ three entries below are the place to start.
 | [other-programs](other-programs.md) | Which of eighty other workloads still wait, and for what? |
 | [hand-over](hand-over.md) | How does an open file keep one offset and one owner of its locks, when a job shares it with an outsider? |
 | [scratch-work](scratch-work.md) | What do real tools wait for, and why did a test runner fork when it had nothing to guess? |
+| [mount-writers](mount-writers.md) | How does Linux know that a job has a file open for writing on a mount? |
 | [remainders-of-open-files](remainders-of-open-files.md) | How do a refused `splice`, two closes of sockets and a removed folder's name come out right, and why not a remount? |
 | [deadlocks-between-jobs](deadlocks-between-jobs.md) | Why did two jobs sometimes miss their deadlock, and which ones may stay unreported? |
 | [dead-jobs](dead-jobs.md) | How can a killed job be sure that its last batch will never land? |

@@ -1,6 +1,6 @@
 # Four remainders about open files
 
-Closes tdesc2, tcp1 and alast3. files3 stays open.
+Closes tdesc2, tcp1 and alast3. files3 stayed open.
 
 ## A splice lost bytes at a quota (tdesc2)
 
@@ -51,4 +51,4 @@ Only a real open file refuses a remount. So we gave each writable file a placeho
 | An outsider reads the file through `/proc` | Refused | Zeros |
 
 The last two could be mended. What cannot is that an `open` under a wrong guess would refuse the remount too, which shows a guess to an outsider. If the supervisor opened the writer once the guess is confirmed,
-a remount within that round trip would still succeed under an open file. Only a wait at every such `open` is exact. The attempt was removed, and the mark stays.
+a remount within that round trip would still succeed under an open file. Only a wait at every such `open` is exact. The attempt was removed. [A later one](mount-writers.md) accepts that refusal.

@@ -19,6 +19,4 @@ four that kept the cache's segments open.
 **Test.** `test_a_job_cannot_write_through_a_mount_that_has_been_made_read_only` in `tests/system/local_disk/test_outsiders_view.py`,
 and the tests of remounts in `test_bind_mounts.py`.
 
-**What remains (files3).** Linux refuses the remount while a file is open for writing through that mount, but it knows nothing of a job's. This could be cured, and has not been. The job would hold one real file open for writing
-on each mount while it has any of its own. That takes a file which the daemon opens in any folder without asking the servers, since a bind mount may show only one folder. It also takes a count of open files across forks, kills and rollbacks,
-which only each process has now. Letting go late would refuse remounts that Linux allows.
+**What remained (files3).** Linux knew nothing of a job's open files, and so allowed the remount under them. [That is cured too](../mount-writers.md).

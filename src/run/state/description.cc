@@ -78,6 +78,13 @@ void Description::edit(Process& actor, uint64_t& setting, uint64_t value) {
 void Description::release(Process& actor, Process& holder) {
   Release& record = record_use<Release>(*this, actor);
   record.holder = &holder;
+  if (role == Role::mount_writers) {
+    // Its holders learn nothing of each other. But a script that closes its file and then asks for
+    // a remount must find the real file closed.
+    remove_holder(holder);
+    if (holders == 0) actor.horizon = record.at;
+    return;
+  }
   was_held_jointly |= released.maker() != nullptr;
   released.affect(record);
   remove_holder(holder);
@@ -168,6 +175,7 @@ void Description::remove_holder(Process& holder) {
 void sweep_descriptions() {
   for (Description& description : job().unheld) {
     if (description.frozen_after ||
+        (description.holders == 0 && job().mount_writers.lists(description)) ||
         (description.holders == 0 && description.last_use > job().journal.released))
       continue;
     job().unheld.remove(description);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "run/state/local_disk.h"
+#include "run/state/share_mounts.h"
 #include "run/state/tcp.h"
 #include "run/state/writer_stamp.h"
 
@@ -75,7 +76,14 @@ struct Description {
   WriterStamp released;
 
   // Some things that are not descriptors end as they do, and are kept the same way.
-  enum class Role : uint8_t { descriptor, shared_mapping, process_locks, region } role{};
+  enum class Role : uint8_t {
+    descriptor,
+    shared_mapping,
+    process_locks,
+    region,
+    mount_writers,  // see run/state/mount_writers.h
+  } role{};
+  ShareMount::Id written_mount{};
   Region* region = nullptr;
   Pipe* pipe = nullptr;
   Description* next_end = nullptr;  // of its FIFO or its terminal

@@ -17,6 +17,7 @@
 #include "run/state/local_locks.h"
 #include "run/state/looks.h"
 #include "run/state/lost_stores.h"
+#include "run/state/mount_writers.h"
 #include "run/state/open_files.h"
 #include "run/state/overlay.h"
 #include "run/state/own_locks.h"
@@ -304,6 +305,7 @@ struct Job {
   StoredFiles stored_files;
   Ino first_cwd;
   Path first_cwd_path;
+  MountWriters mount_writers;
   alignas(64) ShareMounts mounts;
 };
 

@@ -5,6 +5,7 @@
 
 #include "run/supervisor/dying_processes.h"
 #include "run/supervisor/mappers.h"
+#include "run/supervisor/mount_writers.h"
 
 namespace ahead::run {
 namespace {
@@ -179,6 +180,7 @@ std::vector<ToJob> DaemonLine::resume(const std::function<void()>& before_sendin
     const JobLock lock;
     move_job_over();
   }
+  if (!is_same_daemon_) reopen_writer_file();
   last_passed_before_ = last_passed_;
   if (redo_log_) redo_log_->change_stream(client_.welcome.stream, last_saved_);
   is_down_ = false;

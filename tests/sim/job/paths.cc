@@ -9,6 +9,7 @@
 
 #include "run/state/job.h"
 #include "sim/job/kernel.h"
+#include "wire/local/writer_file.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::sim {
@@ -193,6 +194,7 @@ std::optional<std::string> Files::generated_file(std::string_view path) {
 }
 
 long Files::open(long folder, const char* path, long flags, long mode) {
+  if (std::string_view(path).find(kWriterFolder) != std::string_view::npos) path = "/dev/null";
   if (const std::optional<std::string> text = generated_file(path)) {
     const int file = ::memfd_create("generated", 0);
     std::ignore = ::pwrite(file, text->data(), text->size(), 0);  // it is in memory

@@ -128,18 +128,90 @@ def test_each_mount_of_the_share_has_its_own_options_and_files(lab, change, afte
     assert error in output
 
 
-@pytest.mark.known_bug("files3")
+ALIAS = "mkdir -p $L/alias; mount --bind . $L/alias"
+
+
+def remount(mount):
+    """Says whether Linux allows it, and leaves the mount writable."""
+    return f"if mount -i -o remount,bind,ro {mount} 2>/dev/null; then echo idle; mount -i -o remount,bind,rw {mount}; else echo busy; fi"
+
+
 def test_a_mount_on_which_a_job_has_a_file_open_for_writing_cannot_be_made_read_only(lab):
-    compare_across(lab, "mkdir -p $L/alias; mount --bind . $L/alias", "exec 3>$L/alias/file", "mount -o remount,bind,ro $L/alias 2>/dev/null || :",
-                   "echo text >&3")
+    compare_across(lab, ALIAS, "exec 3>$L/alias/file", "mount -o remount,bind,ro $L/alias 2>/dev/null || :", "echo text >&3")
 
 
-def test_the_kernel_copies_nothing_for_a_job_through_a_mount_that_has_been_made_read_only(lab):
-    """The remount succeeds only because of files3."""
-    client, mounts = lab.client("client"), f"{lab.scratch}/alias"
-    program = script_file(lab, f"""import os
-out = os.open("{mounts}/out", os.O_WRONLY)
-if os.system("setpriv mount -o remount,bind,ro {mounts}") == 0:
-    os.sendfile(out, 0, 0, 3)""")
-    job = in_own_mounts(client, f"mkdir {mounts}; echo old >in; : >out; mount --bind . {mounts}; {RUN} {PYTHON} {program} <in", status=None)
-    assert "Read-only" in job.errors
+@pytest.mark.parametrize("before, answers", [
+    ("exec 3>file", "busy idle"),
+    ("exec 3>>$L/alias/file", "idle busy"),
+    ("exec 3<>file 4>$L/alias/other; exec 3>&-", "idle busy"),
+    ("exec 3>file 4>&3 3>&-", "busy idle"),
+    ("echo text >file; echo text >$L/alias/file; exec 3<file", "idle idle"),
+    ("{ echo text >missing/file; echo text >$L/alias; } 2>/dev/null", "idle idle"),
+    ("exec 3>$L/alias/file; setpriv true; exec 3>&-; setpriv true", "idle idle"),
+    ("exec 3>file; { read <$L/end; } & exec 3>&-", "busy idle"),
+    ("exec 3>file; { read <$L/end; } & exec 3>&-; kill -9 $!; wait $! 2>/dev/null", "idle idle"),
+    ("perl -e 'open F, q(>file); exec qw(sh -c), q(echo >$L/ready; read x <$L/end)' & read <$L/ready", "idle idle")],
+    ids=["main", "alias", "one of two", "duplicate", "closed", "refused", "lent to a plain program", "a child's", "a killed child's", "closed by execve"])
+def test_a_mount_is_busy_exactly_while_a_job_can_write_through_it(lab, before, answers):
+    local("mkfifo ready end", lab.scratch)
+    output = compare_across(lab, ALIAS, before, f"{remount('$SHARE')}; {remount('$L/alias')}", "[ -z \"$(jobs -r)\" ] || echo >$L/end; wait")
+    assert output.split() == answers.split()
+
+
+def test_a_job_that_writes_through_a_bind_mount_of_one_file_keeps_it_busy(lab):
+    assert compare_across(lab, "touch file $L/single; mount --bind file $L/single", "exec 3>$L/single", remount("$L/single"),
+                          "echo text >&3; exec 3>&-; cat file") == "busy\ntext\n"
+
+
+def test_a_mapping_keeps_its_mount_busy_after_its_descriptor_is_closed(lab):
+    client, alias = lab.client("client", "4ms"), f"{lab.scratch}/alias"
+    program = script_file(lab, f"""import ctypes, os
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+def remount():
+    os.system("setpriv sh -c '{remount(alias)}'")
+file = os.open("{alias}/file", os.O_RDWR)
+address = libc.mmap(None, 4096, 3, 1, file, 0)
+os.close(file)
+remount()
+libc.munmap(ctypes.c_void_p(address), 4096)
+remount()""")
+    job = in_own_mounts(client, f"mkdir {alias}; echo old >file; mount --bind . {alias}; {PYTHON} {program}; {RUN} {PYTHON} {program}")
+    assert job.output.split() == ["busy", "idle"] * 2
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["workstation", "shared host"])
+def test_a_mount_stays_busy_through_rollbacks(lab, is_shared):
+    client = lab.shared_host("host", "4ms", "host;root") if is_shared else lab.client("client", "4ms")
+    script = script_file(lab, f"""ask() {{ setpriv sh -c '{remount(client.mount)}' 3>&-; }}
+        for i in 1 2 3; do exec 3>file; cat file; ask; echo $i >&3; exec 3>&-; cat file; ask; done""")
+    job = in_own_mounts(client, f"{BIN}/ahead run --chaos 30 -- bash {script}")
+    assert job.output.split() == [word for i in "123" for word in ("busy", i, "idle")]
+
+
+def test_a_new_daemons_mount_is_busy_for_a_file_that_a_job_had_open_before(lab):
+    client = lab.client("client", "4ms")
+    job = client.start("exec 3>file; echo open; read x; cat file; echo again; read x; echo text >&3", stdin=subprocess.PIPE)
+    assert job.read_line() == "open\n"
+    client.daemon("stop")
+    client.daemon("start")
+    job.tell()
+    assert job.read_line() == "again\n"
+    assert local(remount(client.mount)).output == "busy\n"
+    job.tell()
+    job.finish()
+    assert local(f"{remount(client.mount)}; cat {client.mount}/file").output == "idle\ntext\n"
+
+
+def test_a_watch_hears_nothing_of_how_a_job_keeps_its_mount_busy(lab):
+    client = lab.client("client")
+    program = script_file(lab, f"""import ctypes, os, re
+libc = ctypes.CDLL(None)
+events = libc.inotify_init()
+libc.inotify_add_watch(events, b".", 0xfff)
+os.system("{RUN} sh -c 'echo text >below/file'; mkdir end")
+heard = b""
+while b"end" not in heard:
+    heard += os.read(events, 65536)
+print(b"ahead" in heard or b"file" in heard)""")
+    assert client.plain(f"mkdir below; {PYTHON} {program}").output == "False\n"

@@ -8,6 +8,7 @@
 #include "client/daemon/job_notes.h"
 #include "client/fuse/kernel/admission.h"
 #include "client/fuse/kernel/mount_point.h"
+#include "client/fuse/kernel/writer_file.h"
 #include "client/fuse/ops/idle_readers.h"
 #include "client/fuse/ops/operations.h"
 #include "client/fuse/state/shared_host.h"
@@ -101,14 +102,17 @@ void note_offer(const fuse_init_in& offer) {
 ssize_t read_request(int device, void* buffer, size_t size, void* state) {
   MountState& mount = *static_cast<MountState*>(state);
   auto* header = static_cast<fuse_in_header*>(buffer);
+  const auto is_about_hidden_file = [&](size_t length) {
+    const std::span request(static_cast<const char*>(buffer), length);
+    return answer_for_writer_file(device, request) || mount.sync_barriers.intercept(request);
+  };
   ssize_t length = 0;
   do {
     const auto turn = mount.page_keeper.turn_to_read();
     length = mount.reader_throttle.read_request(device, buffer, size);
     if (length > 0) mount.page_keeper.note_request(*header);
     if (length > 0 && header->nodeid == kPrivateNode) header->nodeid = kByInodeNode;
-  } while (length > 0 &&
-           mount.sync_barriers.intercept({static_cast<char*>(buffer), size_t(length)}));
+  } while (length > 0 && is_about_hidden_file(length));
   if (length > 0 && header->opcode == FUSE_INIT)
     note_offer(*reinterpret_cast<fuse_init_in*>(header + 1));
   if (length > 0 && header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;

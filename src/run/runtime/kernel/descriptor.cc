@@ -187,7 +187,9 @@ void forget(int fd, Descriptor becomes) {
         actor().antecedents.change = job().journal.last_sent = remark.at;
     }
   }
+  const bool was_writable = on_share != Ino::none && closed.may_write();
   closed = becomes;
+  if (was_writable) stop_writing_mounts();
   // A shell keeps a high descriptor or two, which its children would go on paying for.
   Program& mine = program();
   while (mine.descriptor_end > 0 && mine.descriptor_end <= kFirstHiddenFd &&

@@ -68,6 +68,10 @@ long write_bytes(int fd, std::span<const char> bytes);
 long sys_execveat(int base, const char* path, const char* const* arguments,
                   const char* const* environment, int flags);
 
+// In syscalls/mount_writers.cc. The process may have closed or unmapped the last file that it had
+// open for writing through some mount of the share.
+void stop_writing_mounts();
+
 // In syscalls/filter.cc. For a process that a rollback has brought back, whose processor time the
 // kernel starts at zero. No other needs the trap, and ABC, the logic optimiser, times every step.
 void trap_processor_clocks();

@@ -294,6 +294,7 @@ bool receive_handoff(Launch& launch) {
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     if (mine.descriptors[fd].cloexec) forget(fd);
   }
+  stop_writing_mounts();  // its mappings have gone
   if (is_hidden(launch.program_fd)) launch.program_fd = take_ordinary_number(launch.program_fd);
   return true;
 }

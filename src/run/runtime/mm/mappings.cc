@@ -514,6 +514,7 @@ void forget_range(char* start, size_t length, bool releases) {
   const Mapping first = gone[0];
   table.erase(gone);
   if (had_holds && releases) release_unmapped_files(gone.size() == 1 ? &first : nullptr);
+  if (had_holds && releases) stop_writing_mounts();
 }
 
 }  // namespace ahead::run

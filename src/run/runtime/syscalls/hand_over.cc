@@ -136,6 +136,7 @@ Descriptor as_inherited(const Descriptor& file) {
           // For a file of the share, see may_hold_for_handed_over().
           .holds_output = file.kind != Kind::share,
           .stream_type = S_IFREG,
+          .mount = file.mount,
           .locked_below = file.locked_below,
           // Its holders are still counted, so that its last close is known.
           .shared = file.kind == Kind::share ? file.shared : nullptr,

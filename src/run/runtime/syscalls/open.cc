@@ -7,6 +7,7 @@
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/fifos.h"
+#include "run/runtime/syscalls/mount_writers.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/terminals.h"
@@ -107,6 +108,7 @@ long create_on_mount(OwnedFd& placeholder, Target& target, int flags, mode_t mod
 }
 
 long create_shared(Target& target, int flags, mode_t mode) {
+  if (writes(flags)) AHEAD_PASS(start_writing_mount(target.mount));
   if (is_read_only(target.mount)) return -EROFS;
   OwnedFd placeholder(make_placeholder(flags));
   AHEAD_PASS(placeholder.get());
@@ -147,6 +149,7 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   if (inode.is_symlink()) return -ELOOP;
   if (inode.is_folder() && (writes(flags) || flags & (O_CREAT | O_TRUNC))) return -EISDIR;
   if (!inode.is_folder() && !inode.is_file()) return open_outside(target, flags, mode);
+  if (writes(flags)) AHEAD_PASS(start_writing_mount(target.mount));
   const int reading = (flags & O_ACCMODE) == O_WRONLY ? 0 : R_OK;
   AHEAD_PASS(require(reading | (writes(flags) || flags & O_TRUNC ? W_OK : 0), target));
   const long needs_kernel = flags & O_CREAT ? might_refuse_to_create(target) : 0;
@@ -259,7 +262,7 @@ long open_shared(const Target& target, int flags) {
   return install_shared(placeholder, note_opened(target), target.inode.is_folder(), flags);
 }
 
-long sys_openat(int base, const char* path, int flags, mode_t mode) {
+static long open_path(int base, const char* path, int flags, mode_t mode) {
   if (flags & O_PATH) flags &= O_PATH | O_CLOEXEC | O_DIRECTORY | O_NOFOLLOW;
   if (is_unnamed(flags) && (!writes(flags) || flags & O_CREAT)) return -EINVAL;
   if (flags & O_CREAT && flags & O_DIRECTORY) return -EINVAL;
@@ -297,6 +300,14 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   if (fd >= 0 && awaits_name(target)) program().descriptors[fd].awaits_name = true;
   if (fd >= 0 && !target.in_share && note_proc_file(static_cast<int>(fd), target) < 0)
     return sys_close(static_cast<int>(fd)), kRestart;
+  return fd;
+}
+
+long sys_openat(int base, const char* path, int flags, mode_t mode) {
+  const long fd = open_path(base, path, flags, mode);
+  // This try may have called start_writing_mount(), or an earlier one that was rolled back.
+  if (writes(flags) && fd != kRestart && (fd < 0 || descriptor(fd).kind != Kind::share))
+    stop_writing_mounts();
   return fd;
 }
 

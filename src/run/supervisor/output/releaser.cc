@@ -5,6 +5,7 @@
 
 #include "run/supervisor/batches/dates.h"
 #include "run/supervisor/batches/rechecks.h"
+#include "run/supervisor/mount_writers.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/command_group.h"
 #include "run/supervisor/start/region.h"
@@ -49,6 +50,7 @@ void Releaser::release(BatchRange range, std::function<void()> await_lingering) 
   releases_queued_++;
   worker_.post([this, range, await_lingering = std::move(await_lingering)] {
     await_lingering();
+    close_unused_writer_files(range.boundary->at);
     const Outcome outcome = make_effects(range);
     AHEAD_CHECK(!outcome.failed);
     made_.push_back(range);

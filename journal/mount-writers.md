@@ -1,0 +1,27 @@
+# A job's open files keep their mount busy
+
+Closes files3.
+
+**The problem.** Linux refuses `mount -o remount,ro` while a file is open for writing through that mount. A job's files of the share are placeholders to the kernel,
+so the remount succeeded, and the job's next `write` gave `EROFS`, which no run that waited can give. Only a real file that is open for writing refuses a remount.
+
+| Option | Outcome |
+|---|---|
+| Each placeholder is a real writer | [Tried before](remainders-of-open-files.md): 60 µs more for each file, and `ENOTCONN` around a restart of the daemon. Checkpoints would keep them open, too |
+| The supervisor opens one when it next looks at the journal | Not built. A remount in between still succeeds under an open file |
+| Wait at each `open` for writing | Not built. A round trip for each output of a build |
+| **One real file for each mount, which the first writer opens and the supervisor keeps** | Chosen: `run/state/mount_writers.h` |
+
+**The count was there already.** We had thought that it needed a new count of open files across forks, kills and rollbacks. But a `Description` counts its holders through all three,
+so the processes that can write through a mount hold one. Its release leaves no writer stamp, or each compiler's close would have cost the one before it a checkpoint.
+
+**The file.** A bind mount may show any directory, so every directory has a hidden one, whose name has 256 bytes: no real name is that long, and FUSE allows it. The daemon's reading thread answers for it,
+with no server and no lock. The file lies one level down, where a watch on the real directory does not hear of it. For a bind mount of a single file, that file is opened.
+
+**Cost.** Each `open` for writing takes the job's lock once more, and a process's first and last add a small record each. The real file is opened only when the job has had no writer for a whole round trip.
+
+**What it gives up.** A mount counts as busy from a guessed `open` until the last `close` is confirmed. So root can get `EBUSY` for an `open` that is later rolled back, or for a round trip after a colleague
+has seen what followed the `close`. That is a refusal which changes nothing, and `umount` gives it for any running job. Whoever hears of the `close` from the job itself finds the mount idle.
+Between a new daemon's mount and the job's rejoining it, a remount succeeds, as it does under the dead files of plain programs.
+
+**Wrong guesses of ours.** With one name for all jobs, a killed job did not end while the daemon was paused, since its look-up waited uninterruptibly for another job's. The first version forgot a file that is handed to a plain program, which changes its kind without being closed, and kept the mount busy until its process ended.
