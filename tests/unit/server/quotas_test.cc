@@ -43,7 +43,12 @@ TEST_F(Quotas, AnOlderStoreIsCountedWhileItIsWrittenTo) {
   const Ino old = ann.new_ino(), doomed = ann.new_ino(), late = bob.new_ino();
   ASSERT_TRUE(passes(ann, {create(Ino::root, "old", old), append(old, kilobyte),
                            create(Ino::root, "doomed", doomed), append(doomed, kilobyte)}));
-  upgrade();
+  EntryWriter uncounted;  // as before version 7
+  for (const QuotaId id : {QuotaId::volume, QuotaId{1000}})
+    uncounted.add({usage_key(id), std::nullopt});
+  ASSERT_TRUE(store->apply(store->applied() + 1, std::vector{uncounted.finish()}));
+  take_over();
+  connect(root);
   EXPECT_EQ(order(root, SetQuota{Ino::root, QuotaId::volume, 4096}), EAGAIN);
   ASSERT_TRUE(passes(ann, {append(old, kilobyte)}));
 
