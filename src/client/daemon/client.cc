@@ -154,7 +154,7 @@ class Daemon final : public Client {
             }};
   }
   std::shared_ptr<void> note_writer(Ino file, std::optional<Version> made) override {
-    asio::post(io_, [this, file, made] { engine_.closed_files().add_writer(file, made); });
+    asio::post(io_, [this, file, made] { engine_.closed_files().add_plain_writer(file, made); });
     return {nullptr, [this, file](void*) {
               asio::post(io_, [this, file] { engine_.closed_files().remove_writer(file); });
             }};
@@ -295,9 +295,8 @@ class Daemon final : public Client {
     });
   }
 
-  Result<std::vector<Ino>> refresh(std::vector<Ino> inos) override {
-    return call<Result<std::vector<Ino>>>(
-        [&](auto done) { engine_.refresh(std::move(inos), done); });
+  Result<Refreshed> refresh(FetchInodes inodes) override {
+    return call<Result<Refreshed>>([&](auto done) { engine_.refresh(std::move(inodes), done); });
   }
 
   Result<size_t> read(const Inode& file, uint64_t offset, std::span<char> buffer) override {

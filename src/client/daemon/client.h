@@ -138,9 +138,9 @@ class Client {
   // Returns once the cache holds what is wanted; `want.id` is unused. Eviction may take it away
   // again, so look, want, and look again in a loop. Errors are those of Supplied.
   virtual Status want(Want want) = 0;
-  // Makes up for lost hints about these inodes, which are of one volume. Returns those that are
-  // gone or out of reach. It takes no lease, and gives EAGAIN at once in a known outage.
-  virtual Result<std::vector<Ino>> refresh(std::vector<Ino> inos) = 0;
+  // Makes up for lost hints about these inodes, which are of one volume. It takes no lease, and
+  // gives EAGAIN at once in a known outage.
+  virtual Result<Refreshed> refresh(FetchInodes inodes) = 0;
 
   // Reads the version of the file that `file` describes, fetching and reading ahead as needed.
   // Short only at the end of the file. ESTALE if the file has changed and those bytes are gone;

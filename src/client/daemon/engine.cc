@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "client/daemon/job_notes.h"
 #include "client/daemon/saved_members.h"
 #include "wire/protocol/steps.h"
 
@@ -49,7 +50,8 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
     : cache_(cache),
       on_news_(std::move(on_news)),
       held_locks_(config.notes_folder() + "/locks"),
-      closed_files_(io, std::bind_front(&Engine::tell_of_closes, this)),
+      closed_files_(io, std::bind_front(&Engine::tell_of_closes, this),
+                    std::bind_front(&CloseReports::note, &close_reports_)),
       router_(io, {.tls = std::move(tls),
                    .servers = config.servers,
                    .patience = config.patience,
@@ -86,6 +88,8 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                          cache_filler_.take_hint(end.facts);
                          warnings_.receive(volume, end);
                        }}),
+      notes_folder_(config.notes_folder()),
+      close_reports_(io, router_),
       office_(io, config.office_cache),
       route_(router_, office_, cache),
       cache_filler_(cache),
@@ -156,16 +160,19 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
 }
 
 // What is out of reach stays in the cache, from which a running program may still take its pages.
-void Engine::refresh(std::vector<Ino> inos, std::function<void(Result<std::vector<Ino>>)> done) {
-  const Link& link = router_.link(volume_of(inos.at(0)));
+void Engine::refresh(FetchInodes inodes, std::function<void(Result<Refreshed>)> done) {
+  const Link& link = router_.link(volume_of(inodes.inos.at(0)));
   if (!link.is_connected() || !link.trouble().empty()) return done(Error{EAGAIN});
-  router_.ask(FetchInodes{std::move(inos)}, Lane::urgent,
-              [this, done = std::move(done), gone = std::vector<Ino>()](Reply reply) mutable {
-                std::ranges::copy(std::exchange(reply.facts.gone, {}), std::back_inserter(gone));
+  router_.ask(std::move(inodes), Lane::urgent,
+              [this, done = std::move(done), found = Refreshed()](Reply reply) mutable {
+                std::ranges::copy(std::exchange(reply.facts.gone, {}),
+                                  std::back_inserter(found.gone));
+                std::ranges::move(saved_closes(cache_.index(), reply.closes),
+                                  std::back_inserter(found.closes));
                 cache_filler_.take_hint(reply.facts);
                 if (reply.more) return;
                 if (reply.error && reply.error != ESTALE) return done(Error{reply.error});
-                done(std::move(gone));
+                done(std::move(found));
               });
 }
 
@@ -185,6 +192,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
     user_ = told_ = welcome.user;
     cache_.restore(owner_ = owner);
     begin_checking_cache();
+    resume_closes();
   } else if (!owner_.starts_with(cluster) || welcome.user.uid != user_.uid) {
     return Error{EIO, "the servers now hold another share, as after a restore: restart the client"};
   } else if (owner != owner_) {
@@ -325,10 +333,18 @@ void Engine::on_changes(Changes changes) {
 
 void Engine::tell_of_closes(const std::vector<ClosedFile>& files, bool are_by_jobs) {
   if (stopped_) return;
-  if (are_by_jobs && hear_of_changes_) hear_of_changes_(saved_closes(cache_.index(), files));
-  std::map<VolumeId, std::vector<ClosedFile>> by_volume;
-  for (const ClosedFile& file : files) by_volume[volume_of(file.ino)].push_back(file);
-  for (const auto& [volume, closed] : by_volume) router_.link(volume).tell_of_closes(closed);
+  close_reports_.send();
+  if (!hear_of_changes_) return;
+  std::vector<SavedChange> closes = saved_closes(cache_.index(), files);
+  for (SavedChange& close : closes) close.is_by_mount = !are_by_jobs;
+  hear_of_changes_(std::move(closes));
+}
+
+// Another share, as after a restore, uses the same numbers for other files.
+void Engine::resume_closes() {
+  closed_files_.inherit(
+      close_reports_.resume(concat(notes_folder_, "/closes-", static_cast<uint64_t>(cluster_))),
+      [jobs = JobNotes(notes_folder_)] { return jobs.awaits_any(); });
 }
 
 void Engine::note_gap() {
@@ -516,6 +532,7 @@ void Engine::save() {
 void Engine::stop() {
   if (std::exchange(stopped_, true)) return;
   cache_.index().lease_table().has_stopped = true;
+  close_reports_.stop();
   read_leases_.stop();
   router_.stop({EIO, "the client is stopping"});
   if (!owner_.empty()) save();

@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "client/daemon/block_origins.h"
+#include "client/daemon/close_reports.h"
 #include "client/daemon/closed_files.h"
 #include "client/daemon/config.h"
 #include "client/daemon/group_history.h"
@@ -40,7 +41,7 @@ class Engine {
   // Gets what a waiting program wants into the cache.
   void want(Want want, DemandFetcher::Done done, StreamId job = {});
   // See Client::refresh.
-  void refresh(std::vector<Ino> inos, std::function<void(Result<std::vector<Ino>>)> done);
+  void refresh(FetchInodes inodes, std::function<void(Result<Refreshed>)> done);
   // Numbers for inodes and streams. `count` is far below kLeaseInos. Fewer come if they are short.
   void take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done);
   void hold(Ino ino);
@@ -96,6 +97,7 @@ class Engine {
   Session::Deadlines deadlines_in(VolumeId volume);
   void on_changes(Changes changes);
   void note_gap();
+  void resume_closes();
   void tell_of_closes(const std::vector<ClosedFile>& files, bool are_by_jobs);
   void tell_of_names(const Facts& facts) const;
   void note_uses(const Batch& batch, Usage* usage);
@@ -127,6 +129,8 @@ class Engine {
   BlockOrigins origins_{cache_};
   Packer packer_;
   Router router_;
+  const std::string notes_folder_;
+  CloseReports close_reports_;
   Link& link_ = router_.link(VolumeId::root);
   office::OfficeLink office_;
   OfficeRoute route_;

@@ -13,7 +13,7 @@ namespace ahead::client {
 namespace {
 
 // A note is a symlink, which needs no block of the disk, from its supervisor's name to its
-// daemon's.
+// daemon's and its stream's.
 std::string name_of(pid_t process) {
   return concat(process, "-", start_of_living(process).value_or(0));
 }
@@ -22,9 +22,14 @@ bool is_alive(const std::string& name) {
   return !name.ends_with("-0") && name_of(std::atoi(name.c_str())) == name;
 }
 
+std::string target_of(const std::string& note) {
+  std::error_code error;
+  return std::filesystem::read_symlink(note, error);
+}
+
 }  // namespace
 
-void JobNotes::add(pid_t supervisor) {
+void JobNotes::add(pid_t supervisor, StreamId stream, std::optional<StreamId> former) {
   constexpr size_t kFewestBetweenSweeps = 16;
   if (adds_until_sweep_-- == 0) {
     adds_until_sweep_ = kFewestBetweenSweeps;
@@ -43,16 +48,21 @@ void JobNotes::add(pid_t supervisor) {
   std::error_code error;
   std::filesystem::create_directory(folder_, error);
   ::unlink(note.c_str());
-  std::filesystem::create_symlink(daemon, note, error);
-  if (error) log_warning("cannot note a job for the next daemon: ", error.message());
+  std::filesystem::create_symlink(concat(daemon, " ", uint64_t(stream)), note, error);
+  if (error) return log_warning("cannot note a job for the next daemon: ", error.message());
+  if (!former) return;
+  const auto names = list_folder(folder_);
+  for (const std::string& name : names ? *names : std::vector<std::string>()) {
+    const std::string earlier = concat(folder_, "/", name);
+    if (target_of(earlier).ends_with(concat(" ", uint64_t(*former)))) ::unlink(earlier.c_str());
+  }
 }
 
 bool JobNotes::awaits_any() const {
   const auto names = list_folder(folder_);
   return names && std::ranges::any_of(*names, [&](const std::string& name) {
-           std::error_code error;
-           return is_alive(name) && std::filesystem::read_symlink(concat(folder_, "/", name),
-                                                                  error) != name_of(::getpid());
+           return is_alive(name) &&
+                  !target_of(concat(folder_, "/", name)).starts_with(name_of(::getpid()) + " ");
          });
 }
 

@@ -7,6 +7,8 @@
 
 #include <string>
 
+#include "wire/protocol/batch.h"
+
 namespace ahead::client {
 
 // For one thread. A note need not be synced, since no process outlasts the machine.
@@ -14,7 +16,8 @@ class JobNotes {
  public:
   explicit JobNotes(const std::string& client_folder) : folder_(client_folder + "/jobs") {}
 
-  void add(pid_t supervisor);
+  // A job rejoins from another process than it began with, so its `former` stream finds its note.
+  void add(pid_t supervisor, StreamId stream, std::optional<StreamId> former);
   bool awaits_any() const;
 
  private:

@@ -246,7 +246,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
     const uint64_t ticket =
         engine_.job_deadlines().add(StreamId{numbers->first}, job->hello.is_patient);
     job->stream = StreamId{numbers->first};
-    notes_.add(job->status.pid);
+    if (job->hello.former_stream) engine_.closed_files().rejoin(*job->stream);
+    notes_.add(job->status.pid, *job->stream, job->hello.former_stream);
     send(*job, JobWelcome{.stream = *job->stream,
                           .user = engine_.user(),
                           .segments_folder = engine_.cache().folder_for_jobs(),

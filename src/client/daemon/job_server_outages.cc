@@ -39,6 +39,7 @@ bool JobServer::may_send_more(StreamId stream) const {
 void JobServer::repeat_verdict(const JobPtr& job, Batch batch) {
   if (may_send_more(batch.stream) || engine_.router().has_open_batches(batch.stream))
     return send(*job, JobRefused{"the job's former stream is in use"});
+  if (job->stream) engine_.closed_files().rejoin(*job->stream, batch);
   batch.after = 0;
   batch.expires = Expiry{};  // so it could not be saved now, even if it had not been before
   const Charge charged = charge(job, batch.steps.size());

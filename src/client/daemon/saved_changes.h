@@ -43,6 +43,7 @@ struct SavedChange {
   // For Kind::close.
   Time closed_at = 0;
   bool is_for_one_folder = false;  // of those that the file has a name in
+  bool is_stored = false;          // it comes from the servers' store, and may be of any age
 
   // The rest is for Kind::name.
   std::string name;
@@ -51,6 +52,12 @@ struct SavedChange {
   bool was_folder = false;
   bool was_last_name = false;  // of `before`
   Version names_version = 0;   // of the folder, afterwards, or 0
+};
+
+// What Client::refresh has found.
+struct Refreshed {
+  std::vector<Ino> gone;  // or out of reach
+  std::vector<SavedChange> closes;
 };
 
 // Makes one change of each two by which an inode has lost a name and got another in that folder.

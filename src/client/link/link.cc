@@ -122,14 +122,6 @@ void Link::keep_open(std::vector<Ino> inos) {
   tell(KeepOpen{std::move(inos)});
 }
 
-void Link::tell_of_closes(std::span<const ClosedFile> files) {
-  while (!files.empty()) {
-    const std::span part = files.first(std::min(files.size(), kInodesKeptOpenAtOnce));
-    tell(TellOfCloses{{part.begin(), part.end()}});
-    files = files.subspan(part.size());
-  }
-}
-
 void Link::measure_round_trip() {
   if (current_) ping(*current_);
 }

@@ -80,7 +80,6 @@ class Link {
   void watch(std::vector<Ino> folders);
   // Keeps these inodes for another grace period, if they have been removed.
   void keep_open(std::vector<Ino> inos);
-  void tell_of_closes(std::span<const ClosedFile> files);
   void measure_round_trip();
   // Fails all work, now and from now on.
   void stop(Error why);

@@ -4,7 +4,9 @@
 
 namespace ahead::server {
 
-// Puts the news in the log, for the change stream of every server. It changes no row.
-void announce_closes(StateCache& state, const Caller& caller, const TellOfCloses& news);
+// Stores the closes, and puts them in the log for the change stream of every server.
+Reply record_closes(StateCache& state, const Caller& caller, const TellOfCloses& news);
+// A tentative change, for a file that is being collected.
+void forget_close(StateCache& state, Ino file);
 
 }  // namespace ahead::server

@@ -1,5 +1,6 @@
 #include "server/sequencer/orphans.h"
 
+#include "server/sequencer/closes.h"
 #include "server/sequencer/number_leases.h"
 #include "server/sequencer/transaction.h"
 
@@ -85,6 +86,7 @@ size_t Orphans::erase(Position since, Ino ino) {
                                                  .former = row->former};
   }
   note_collected(state_, ino);
+  if (row->inode.is_file()) forget_close(state_, ino);
   state_.change(inode_key(ino)).reset();
   state_.change(locks_key(ino)).reset();
   return has_xattrs && state_.has_snapshots() ? kWeightOfXattrs : 1;

@@ -1,4 +1,5 @@
 // The requests that only the sequencer can answer. Batches are in sequencer.cc.
+#include "server/sequencer/closes.h"
 #include "server/sequencer/corrections.h"
 #include "server/sequencer/mapped_locks.h"
 #include "server/sequencer/sequencer.h"
@@ -27,6 +28,7 @@ bool Sequencer::answers(const Request& request) {
          std::holds_alternative<FenceStream>(request.question) ||
          std::holds_alternative<ReportReads>(request.question) ||
          std::holds_alternative<LeaseInos>(request.question) ||
+         std::holds_alternative<TellOfCloses>(request.question) ||
          std::holds_alternative<ManageVolumes>(request.question) ||
          std::holds_alternative<TellHostRoll>(request.question) ||
          std::holds_alternative<Revoke>(request.question) || is_roots_order(request.question);
@@ -78,6 +80,11 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
   if (const auto* report = std::get_if<ReportReads>(&question))
     return note_reads(caller, id, *report);
+  if (const auto* news = std::get_if<TellOfCloses>(&question)) {
+    Reply reply = record_closes(state_, caller, *news);
+    reply.id = id;
+    return reply;
+  }
   if (is_roots_order(question))
     return {.id = id, .error = caller.user.is_root() ? carry_out(question) : EACCES};
   if (const auto* order = std::get_if<ManageVolumes>(&question)) {

@@ -195,7 +195,7 @@ Sequencer::Progress Sequencer::try_message(const std::shared_ptr<Caller>& caller
   } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
     orphans_.keep(*caller, open->inos);
   } else if (const auto* closes = std::get_if<TellOfCloses>(&message)) {
-    announce_closes(state_, *caller, *closes);
+    record_closes(state_, *caller, *closes);
   }
   if (state_.open_bytes() >= kEntryTargetBytes) close_entry();
   return attempt.progress;

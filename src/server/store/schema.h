@@ -38,8 +38,10 @@ enum class Table : char {
   patches = 'd',
   freeze = 'F',
   append_ends = 'e',
+  folder_sums = 'f',
   host_rolls = 'h',  // from version 13 on
   inodes = 'i',
+  closes = 'k',
   locks = 'l',
   share = 'm',
   names = 'n',
@@ -189,6 +191,23 @@ struct InodeRow {
                      has_history, wall_change, loosened, lists, changed_after, former)
 };
 
+// For a directory's stamp, from version 13 on: see server/sequencer/state/folder_sums.h. It is
+// apart from the directory's own row, so that a look-up there need not wait for a write to be
+// saved.
+struct FolderSumRow {
+  struct Owner {
+    StreamId stream{};
+    int64_t names = 0;
+
+    AHEAD_FIELDS(stream, names)
+  };
+
+  Version versions = 0;       // FolderStamp::files
+  std::vector<Owner> owners;  // each job that has private files here, and some that have ended
+
+  AHEAD_FIELDS(versions, owners)
+};
+
 struct NameRow {
   Ino ino{};
   uint8_t type = 0;
@@ -256,6 +275,29 @@ struct UsedNumbersRow {
   std::string bits;
 
   AHEAD_FIELDS(bits)
+};
+
+// The last closes of a run of inode numbers, from version 13 on. A client takes its numbers in
+// order, so one row serves many of a build's files.
+struct ClosesRow {
+  static constexpr uint64_t kNumbers = 32;
+
+  struct Close {
+    uint8_t place = 0;
+    Version content = 0, version = 0;  // the inode's, when the sequencer heard of the close
+    Time time = 0;
+
+    AHEAD_FIELDS(place, content, version, time)
+  };
+
+  static uint8_t place_of(Ino file) { return uint64_t(file) % kNumbers; }
+  void erase(Ino file) {
+    std::erase_if(closes, [&](const Close& close) { return close.place == place_of(file); });
+  }
+
+  std::vector<Close> closes;
+
+  AHEAD_FIELDS(closes)
 };
 
 // Its key has a certificate's serial number, or else 0 and a user's name.
@@ -372,6 +414,7 @@ inline Key<WallChange> wall_change_key() { return {Table::wall_change, 0}; }
 inline Key<FreezeRow> freeze_key() { return {Table::freeze, 0}; }
 inline Key<ProgressRow> progress_key() { return {Table::progress, 0}; }
 inline Key<InodeRow> inode_key(Ino ino) { return {Table::inodes, uint64_t(ino)}; }
+inline Key<FolderSumRow> folder_sum_key(Ino ino) { return {Table::folder_sums, uint64_t(ino)}; }
 inline Key<XattrsRow> xattrs_key(Ino ino) { return {Table::xattrs, uint64_t(ino)}; }
 inline Key<LocksRow> locks_key(Ino ino) { return {Table::locks, uint64_t(ino)}; }
 inline Key<StreamRow> stream_key(StreamId id) { return {Table::streams, uint64_t(id)}; }
@@ -403,6 +446,9 @@ inline Key<LeaseRow> lease_key(uint64_t number) { return {Table::leases, number 
 inline Key<NumbersTakenRow> numbers_taken_key(uint32_t uid) { return {Table::numbers_taken, uid}; }
 inline Key<UsedNumbersRow> used_numbers_key(Ino ino) {
   return {Table::used_numbers, uint64_t(ino) / UsedNumbersRow::kNumbers};
+}
+inline Key<ClosesRow> closes_key(Ino file) {
+  return {Table::closes, uint64_t(file) / ClosesRow::kNumbers};
 }
 inline Key<NameRow> name_key(Ino folder, std::string_view name) {
   return {Table::names, uint64_t(folder), name};

@@ -201,23 +201,6 @@ struct PresentHandles {
   AHEAD_FIELDS(handles)
 };
 
-// All of one client's writers have closed it, and what they wrote is saved.
-struct ClosedFile {
-  Ino ino{};
-  Version content = 0;  // that they left. The news is void once somebody has written again.
-  Ino folder{};         // whose watchers are to hear of it; the servers fill it in
-  Time time = 0;        // by the share's clock, as the writer's client reckons that
-
-  AHEAD_FIELDS(ino, content, folder, time)
-};
-
-// Of at most kInodesKeptOpenAtOnce files. Unanswered.
-struct TellOfCloses {
-  std::vector<ClosedFile> files;
-
-  AHEAD_FIELDS(files)
-};
-
 // Watches folders that the client has cached from earlier. Unanswered.
 struct Watch {
   std::vector<Ino> folders;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "wire/protocol/batch.h"
+#include "wire/protocol/closes.h"
 #include "wire/protocol/facts.h"
 #include "wire/protocol/host_roll.h"
 #include "wire/protocol/leases.h"
@@ -27,8 +28,10 @@ namespace ahead::inline wire {
 struct FetchInodes {
   std::vector<Ino> inos;
   uint64_t content_up_to = 0;
+  bool with_closes = false;  // as Reply::closes
 
   AHEAD_FIELDS(inos, content_up_to)
+  AHEAD_ADDED_FIELDS(with_closes)
 };
 
 // Follows `names` (not "." or "..") from `folder`, and tells each name and inode on the way. It
@@ -270,7 +273,7 @@ struct Request {
                    TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases,
                    ListRevocations, ReportReads, ManageVolumes, ListQuotas, SetQuota, CountUsage,
                    CorrectUsage, ListSnapshots, CreateSnapshot, DeleteSnapshot, ScheduleSnapshots,
-                   FetchVersions, FenceStream, FetchOutline, TellHostRoll>;
+                   FetchVersions, FenceStream, FetchOutline, TellHostRoll, TellOfCloses>;
 
   uint64_t id = 0;
   Question question;
@@ -319,11 +322,15 @@ struct Reply {
   bool is_difference = false;  // see FetchBackup
   std::vector<std::string> xattr_names;
   std::vector<HostRoll> rolls;
+  // Of files that nobody has written since. Each comes once for every folder in which it had its
+  // name then, or else with its own number as the folder.
+  std::vector<ClosedFile> closes;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
   AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions,
-                     point, awaits_revocations, applied, outline, is_difference, xattr_names, rolls)
+                     point, awaits_revocations, applied, outline, is_difference, xattr_names, rolls,
+                     closes)
 };
 
 }  // namespace ahead::inline wire

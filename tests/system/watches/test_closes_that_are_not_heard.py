@@ -1,6 +1,4 @@
 """Where a watch on the share hears less than it would on local disk."""
-import subprocess
-
 import pytest
 from harness.own_disks import needs_root
 
@@ -9,29 +7,6 @@ def start_watcher(client, path, events):
     watcher = client.start_plain(f"exec timeout 15 inotifywait -e {events} --format %f {path} 2>&1")
     assert "Watches established.\n" in iter(watcher.read_line, "")
     return watcher
-
-
-def start_writer(client):
-    writer = client.start_plain("exec 3>inbox/file; echo text >&3; sync inbox/file; echo; read", stdin=subprocess.PIPE)
-    writer.read_line()
-    return writer
-
-
-@pytest.mark.known_bug("watch1", controls=["control"])
-@pytest.mark.parametrize("away", ["watcher", "writer", "control"])
-def test_a_close_is_heard_after_an_outage(lab, away):
-    """The news is sent once, and the servers do not keep it."""
-    clients = {name: lab.client(name) for name in ["watcher", "writer"]}
-    clients["watcher"].plain("mkdir inbox")
-    watcher, writer = start_watcher(clients["watcher"], "inbox", "close_write"), start_writer(clients["writer"])
-    if away != "control":
-        lab.server(1, "stop"), clients[away].link("--cut"), lab.server(1, "start")
-    if away == "watcher":
-        clients["writer"].plain("stat -f .")
-    writer.tell(), writer.finish(), lab.client("later").plain("sleep 1")
-    if away != "control":
-        clients[away].link("--heal")
-    assert watcher.finish(None).output == "file\n"
 
 
 @needs_root

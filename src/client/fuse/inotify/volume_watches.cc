@@ -12,17 +12,24 @@ constexpr auto kLatestClose = 2s;
 
 bool is_busy(const Status& told) { return !told && told.error().code == EBUSY; }
 
+bool is_new_close(const SavedChange& close, const Watch& watch, Watch::Entry& entry) {
+  const Version content = close.versions.value_or(Versions{}).content;
+  // If its content has yet to be told, the next check finds the close again.
+  if (close.is_stored && (!entry.versions || entry.versions->content < content)) return false;
+  if (entry.closed >= content) return false;
+  entry.closed = content;
+  // News of a close is slow, so a young watch could hear of one from before it was set.
+  const bool may_be_old = close.is_stored || Clock::now() < watch.since + kLatestClose;
+  return !may_be_old || entry.was_written || close.closed_at >= watch.set_at;
+}
+
 // Notes the change as told, and returns the events that it is to give.
 std::vector<Kind> take(const SavedChange& change, Watch& watch, Watch::Entry& entry, bool is_owed) {
+  if (change.kind == Kind::close)
+    return is_new_close(change, watch, entry) ? std::vector{Kind::close} : std::vector<Kind>{};
   const Versions now = change.versions.value_or(Versions{});
-  // News of a close is slow, so a young watch could hear of one from before it was set.
-  const bool is_young = Clock::now() < watch.since + kLatestClose;
-  if (change.kind == Kind::close) {
-    if (is_young && change.closed_at < watch.set_at && !watch.written_early.contains(change.ino))
-      return {};
-    return {Kind::close};
-  }
-  if (is_young && change.kind == Kind::content) watch.written_early.insert(change.ino);
+  entry.was_written |= change.kind == Kind::content &&
+                       (is_owed || !entry.versions || now.content > entry.versions->content);
   const std::optional<Versions> told = entry.versions;
   if (!told || now.all > told->all) entry.versions = now;
   if (!told || is_owed) return {change.kind};
@@ -109,7 +116,7 @@ void VolumeWatches::run(const std::stop_token& stop) {
     retry_postponed();
     tell_doubted();
     if (Clock::now() >= next_check_) check_some();
-    const bool is_waiting = !postponed_.empty() || !doubts_.empty();
+    const bool is_waiting = !postponed_.empty() || !doubts_.empty() || !stored_closes_.empty();
     std::unique_lock lock(mutex_);
     has_tasks_.wait_until(
         lock, stop, is_waiting ? std::min(next_check_, Clock::now() + kFirstPause) : next_check_,
@@ -169,8 +176,12 @@ void VolumeWatches::pass_on_name(SavedChange change) {
       change.before = told->second.ino;
       change.was_folder = told->second.is_folder;
     }
+    Watch::Entry entry{change.ino, change.is_folder, change.versions};
+    if (const auto name = names_.lower_bound({change.ino, {}});
+        name != names_.end() && name->first == change.ino)
+      entry.closed = watches_.at(name->second.folder).entries.at(name->second.name).closed;
     put(*folder, change.former_name, {});
-    put(*folder, change.name, {change.ino, change.is_folder, change.versions});
+    put(*folder, change.name, entry);
   }
   const Ino left = change.before != change.ino ? change.before.value_or(Ino::none) : Ino::none;
   if (Watch* const named = find(change.ino)) {
@@ -323,21 +334,26 @@ void VolumeWatches::check_some() {
     if (const Ino folder = watch.own.is_folder ? ino : watch.place.folder; folder != Ino::none)
       mount_.share.client().follow(folder);
   }
-  const Result<std::set<Ino>> gone = mount_.share.refresh({asked.begin(), asked.end()});
+  Result<Refreshed> found = mount_.share.refresh({asked.begin(), asked.end()}, true);
   next_check_ = Clock::now() + kRest;
-  if (!gone) return;
+  if (!found) return;
+  const std::set<Ino> gone(found->gone.begin(), found->gone.end());
   for (const Ino ino : checked) {
     Watch& watch = watches_.at(last_checked_ = ino);
-    if (has_ended(watch, *gone)) {
+    if (has_ended(watch, gone)) {
       // The echoes go by the cache.
       std::ignore = mount_.share.inode(ino, true);
       if (watch.place.folder != Ino::none)
         std::ignore = mount_.share.fresh_name(watch.place.folder, watch.place.name);
       end(watch);
-    } else if (!gone->contains(ino) && watch.doubted.empty()) {
+    } else if (!gone.contains(ino) && watch.doubted.empty()) {
       for (const SavedChange& change : differences(watch)) watch.doubted.insert(change.name);
       if (!watch.doubted.empty()) doubts_.emplace_back(Clock::now() + kRest, ino);
     }
+  }
+  for (SavedChange& close : found->closes) {
+    close.is_stored = true;
+    stored_closes_.emplace_back(Clock::now() + kRest, std::move(close));
   }
   urgent_checks_ = std::min(urgent_checks_, watches_.size() + checked.size());
   urgent_checks_ -= std::min(urgent_checks_, checked.size());
@@ -376,6 +392,7 @@ std::vector<SavedChange> VolumeWatches::differences(Watch& watch) {
 }
 
 void VolumeWatches::tell_doubted() {
+  const Clock::time_point start = Clock::now();
   for (; !doubts_.empty() && doubts_.front().first <= Clock::now(); doubts_.pop_front()) {
     do_tasks();
     Watch* const watch = find(doubts_.front().second);
@@ -384,6 +401,10 @@ void VolumeWatches::tell_doubted() {
     for (const SavedChange& change : differences(*watch)) {
       if (doubted.contains(change.name)) pass_on(change);
     }
+  }
+  for (; !stored_closes_.empty() && stored_closes_[0].first <= start; stored_closes_.pop_front()) {
+    do_tasks();
+    pass_on(stored_closes_[0].second);
   }
 }
 

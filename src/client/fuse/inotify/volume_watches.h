@@ -2,7 +2,8 @@
 // volume may be down.
 //
 // News is only a hint. So the watches take turns to be compared with what the servers have, and all
-// are after a gap. A difference is told a moment later, unless its news has come meanwhile.
+// are after a gap. A difference is told a moment later, unless its news has come meanwhile. So is
+// a close that the servers have stored, after the changes that led up to it.
 #pragma once
 
 #include <deque>
@@ -75,7 +76,8 @@ class VolumeWatches {
   std::map<Ino, Watch> watches_;
   std::set<std::pair<Ino, Place>> names_;  // all their entries, by inode
   std::map<std::pair<Place, Kind>, Postponed> postponed_;
-  std::deque<std::pair<Clock::time_point, Ino>> doubts_;  // with when they are due
+  std::deque<std::pair<Clock::time_point, Ino>> doubts_;                 // with when they are due
+  std::deque<std::pair<Clock::time_point, SavedChange>> stored_closes_;  // likewise
   Ino last_checked_{};
   size_t urgent_checks_ = 0;  // of so many watches, which follow without a rest
   Clock::time_point next_check_;

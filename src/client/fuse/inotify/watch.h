@@ -12,6 +12,8 @@ struct Watch {
     Ino ino{};
     bool is_folder = false;
     std::optional<Versions> versions;
+    bool was_written = false;       // since the watch was set
+    std::optional<Version> closed;  // the content of the last close that has been dealt with
   };
 
   // By the cache, which first gets the folder's names if it lacks them.
@@ -32,7 +34,6 @@ struct Watch {
 
   Time set_at = 0;  // by Client::now()
   Clock::time_point since;
-  std::set<Ino> written_early;  // in its first seconds
 };
 
 }  // namespace ahead::client::mount

@@ -68,17 +68,19 @@ Result<std::vector<char>> Share::listing(const Inode& folder) {
   }
 }
 
-Result<std::set<Ino>> Share::refresh(const std::vector<Ino>& inos) {
+Result<Refreshed> Share::refresh(const std::vector<Ino>& inos, bool with_closes) {
   constexpr size_t kAtOnce = 2000;
-  std::set<Ino> gone;
+  Refreshed all;
   for (std::span left(inos); !left.empty();) {
     const std::span part = left.first(std::min(left.size(), kAtOnce));
-    const Result<std::vector<Ino>> missing = client_.refresh({part.begin(), part.end()});
-    AHEAD_TRY(missing);
-    gone.insert(missing->begin(), missing->end());
+    Result<Refreshed> found =
+        client_.refresh({.inos = {part.begin(), part.end()}, .with_closes = with_closes});
+    AHEAD_TRY(found);
+    std::ranges::copy(found->gone, std::back_inserter(all.gone));
+    std::ranges::move(found->closes, std::back_inserter(all.closes));
     left = left.subspan(part.size());
   }
-  return gone;
+  return all;
 }
 
 Status Share::await_earlier_writes(Ino file) {

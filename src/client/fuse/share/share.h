@@ -79,7 +79,7 @@ class Share {
   // ListedNames, as of `folder` or later.
   Result<std::vector<char>> listing(const Inode& folder);
   // Client::refresh, for any number of inodes.
-  Result<std::set<Ino>> refresh(const std::vector<Ino>& inos);
+  Result<Refreshed> refresh(const std::vector<Ino>& inos, bool with_closes = false);
 
   // Waits until the file is none of the EarlierWrites. EIO once `patience` is over.
   Status await_earlier_writes(Ino file);

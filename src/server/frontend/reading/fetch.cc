@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "fs/blocks.h"
+#include "server/store/closes.h"
 #include "wire/content/bundle.h"
 #include "wire/protocol/xattrs.h"
 
@@ -32,6 +33,7 @@ Fetch::Fetch(const State& state, const Identity& user, Handles& handles,
 
 void Fetch::begin(const FetchInodes& question) {
   content_up_to_ = question.content_up_to;
+  with_closes_ = question.with_closes;
   inos_.assign(question.inos.begin(), question.inos.end());
 }
 
@@ -327,6 +329,7 @@ void Fetch::step_inodes() {
     if (rows[i] && reach_.reaches(*rows[i])) {
       found_any_ = true;
       tell_with_content(*rows[i]);
+      if (with_closes_ && rows[i]->inode.is_file()) tell_close(*rows[i]);
       if (content_up_to_ > 0) offer_to_office(*rows[i]);
     } else {
       missed_any_ = true;
@@ -411,6 +414,23 @@ void Fetch::tell_with_content(const InodeRow& row) {
   if (spent_ >= budget_) return;
   if (inode.size <= kBlockBytes) return want_chunk(inode);
   walks_.push_back({TreeWalk(inode.content, inode.size)});
+}
+
+// A file that was closed elsewhere and then moved here gives this folder's watchers no close.
+void Fetch::tell_close(const InodeRow& file) {
+  const Inode& inode = file.inode;
+  const std::optional<ClosesRow> row = state_.get(closes_key(inode.ino));
+  const ClosesRow::Close* const close = row ? last_close_of(inode, *row) : nullptr;
+  if (!close) return;
+  const size_t before = reply_.closes.size();
+  for (const Home& home : file.homes) {
+    const InodeRow* const folder = folder_row(home.folder);
+    if (file.named_at_in(home) <= close->version && folder && reach_.searches(*folder))
+      reply_.closes.push_back({inode.ino, close->content, home.folder, close->time});
+  }
+  if (reply_.closes.size() == before)
+    reply_.closes.push_back({inode.ino, close->content, inode.ino, close->time});
+  count((reply_.closes.size() - before) * sizeof(ClosedFile));
 }
 
 OfficeKey* Fetch::tell_office_key(Ino folder) {

@@ -66,6 +66,7 @@ class Fetch {
   std::optional<InodeRow> open(Ino ino);
   void tell(const InodeRow& row);
   void tell_with_content(const InodeRow& row);
+  void tell_close(const InodeRow& file);
   // Null if the client wants none, or the folder has none.
   OfficeKey* tell_office_key(Ino folder);
   void offer_to_office(const InodeRow& file);
@@ -92,6 +93,7 @@ class Fetch {
   bool everything_ = false;
   bool refuses_lists_ = false;  // an older program's backup would silently lack them
   bool digests_ = false;
+  bool with_closes_ = false;
 
   // What is left, in the order in which it is done.
   std::vector<Hash> wanted_chunks_;

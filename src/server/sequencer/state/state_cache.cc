@@ -165,6 +165,7 @@ void StateCache::close_entry() {
   cache<StreamRow>().trim(kFewRows, committed_);
   cache<UsageRow>().trim(kFewRows, committed_);
   cache<UsedNumbersRow>().trim(kFewRows, committed_);
+  cache<ClosesRow>().trim(kFewRows, committed_);
 }
 
 }  // namespace ahead::server

@@ -159,7 +159,8 @@ class StateCache {
              RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<WallChange>,
              RowCache<AppendEndsRow>, RowCache<UsageRow>, RowCache<SnapshotRow>,
              RowCache<SnapshotPlanRow>, RowCache<LineageRow>, RowCache<NumbersTakenRow>,
-             RowCache<UsedNumbersRow>, RowCache<SnapshotMark>, RowCache<HostRoll>>
+             RowCache<UsedNumbersRow>, RowCache<SnapshotMark>, RowCache<HostRoll>,
+             RowCache<ClosesRow>>
       caches_;
   std::vector<NewChunk> tentative_chunks_;
   bool shares_content_ = false;
