@@ -191,7 +191,7 @@ struct InodeRow {
                      has_history, wall_change, loosened, lists, changed_after, former)
 };
 
-// For a directory's stamp, from version 13 on: see server/sequencer/state/folder_sums.h. It is
+// For a directory's stamp, from version 13 on: see wire/protocol/folder_stamps.h. It is
 // apart from the directory's own row, so that a look-up there need not wait for a write to be
 // saved.
 struct FolderSumRow {

@@ -8,6 +8,7 @@
 #include "fs/date.h"
 #include "fs/volume.h"
 #include "wire/protocol/codec.h"
+#include "wire/protocol/folder_stamps.h"
 #include "wire/protocol/lineage.h"
 
 namespace ahead::inline wire {
@@ -108,6 +109,9 @@ struct Batch {
   static constexpr uint32_t kEveryGroup = UINT32_MAX;
 
   uint32_t attempt() const { return crossing ? crossing->attempt : 0; }
+  // A hold needs the user's right to each file, and doubts about groups need each file's group.
+  bool may_use_stamps() const { return hold == 0 && doubted_groups.empty(); }
+  bool has_stamps() const { return stamps && stamps->folders.size() <= kMaxStampsPerBatch; }
 
   StreamId stream{};
   // Rises within the stream. Sent again after a reconnect, a batch keeps its id and applies once.
@@ -148,11 +152,12 @@ struct Batch {
   // For an `alive_at` that the sequencer cannot judge, as after a failover. A step is not overtaken
   // if it finds these versions. In rising order.
   std::vector<KnownVersion> known_versions;
+  std::optional<FolderStamps> stamps;  // a server may ignore them
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
   AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold, expires,
                      assumed_groups, doubted_groups, seen, alive_at, has_returned, waits_for_turn,
-                     known_versions)
+                     known_versions, stamps)
 };
 
 inline Batch without_steps(const Batch& batch) {
@@ -165,7 +170,7 @@ inline Batch without_steps(const Batch& batch) {
           batch.assumed_groups, batch.doubted_groups,
           batch.seen,           batch.alive_at,
           batch.has_returned,   batch.waits_for_turn,
-          batch.known_versions};
+          batch.known_versions, batch.stamps};
 }
 
 // A step that the server would not accept.
