@@ -13,7 +13,7 @@ uint64_t NarrowNumbers::of(Ino ino) {
   const auto number = static_cast<uint64_t>(ino);
   if (number < kFirst) return number;
   const uint64_t run = number / kRunLength;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (uint64_t place = XXH3_64bits(&run, sizeof run) % kRuns;; place = (place + 1) % kRuns) {
     if (runs_.size() == kRuns / 2 && !runs_.contains(place)) return number;
     if (runs_.try_emplace(place, run).first->second == run)

@@ -6,8 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/statvfs.h>
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "fs/inode.h"
 
 namespace ahead::client::mount {
@@ -20,9 +19,9 @@ class NarrowNumbers {
   uint64_t of(Ino ino);
 
  private:
-  std::mutex mutex_;
+  Mutex mutex_;
   // For each run of 256 narrow numbers that is in use, the run of Inos that it stands for.
-  absl::flat_hash_map<uint32_t, uint64_t> runs_;
+  absl::flat_hash_map<uint32_t, uint64_t> runs_ AHEAD_GUARDED_BY(mutex_);
 };
 
 // The same goes for `statfs` of a share of over 16 TiB, which is then told in larger blocks.

@@ -7,7 +7,8 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <mutex>
+
+#include "base/mutex.h"
 
 namespace ahead::client::mount {
 
@@ -15,7 +16,7 @@ namespace ahead::client::mount {
 class NotedThreads {
  public:
   void note(pid_t thread) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (thread != 0) notes_[thread] = ++count_;
     const auto age = [](const auto& note) { return note.second; };
     if (notes_.size() > kMost) notes_.erase(std::ranges::min_element(notes_, {}, age));
@@ -23,7 +24,7 @@ class NotedThreads {
 
   // `is_done` may wait. A thread that is noted again meanwhile stays.
   void forget_if(const std::function<bool(pid_t)>& is_done) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     for (const auto& [thread, note] : std::map(notes_)) {
       lock.unlock();
       const bool may_go = is_done(thread);
@@ -35,9 +36,9 @@ class NotedThreads {
  private:
   static constexpr size_t kMost = 1024;
 
-  std::mutex mutex_;
-  std::map<pid_t, uint64_t> notes_;
-  uint64_t count_ = 0;
+  Mutex mutex_;
+  std::map<pid_t, uint64_t> notes_ AHEAD_GUARDED_BY(mutex_);
+  uint64_t count_ AHEAD_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace ahead::client::mount

@@ -9,7 +9,7 @@ namespace ahead::client::mount {
 std::shared_ptr<Handle> Handles::open(Ino ino, uint64_t node, int access_mode) {
   if (access_mode != O_RDONLY) share_.learn_of_quota(ino);
   auto handle = std::make_shared<Handle>();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   handle->id = HandleId{++last_id_};
   handle->node = node;
   handle->reads = access_mode != O_WRONLY;
@@ -28,10 +28,10 @@ std::shared_ptr<Handle> Handles::open(Ino ino, uint64_t node, int access_mode) {
 }
 
 void Handles::close(HandleId id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto closed = handles_.extract(id)) {
     const Handle& handle = *closed.mapped();
-    handle.inode->kernel->size_floor.note_awake(id);
+    handle.inode->kernel->note_close(id);
     if (handle.drop && !handle.may_be_kernels) kernel_files_.note_dropped(*handle.drop);
     if (handle.writes) kernel_files_.remove_writer(handle.inode->ino());
   }
@@ -41,21 +41,21 @@ void Handles::close(HandleId id) {
 }
 
 Result<std::shared_ptr<Handle>> Handles::find(uint64_t id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = handles_.find(HandleId{id});
   if (found == handles_.end()) return Error{EBADF};
   return found->second;
 }
 
 std::shared_ptr<OpenInode> Handles::open_inode(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = inodes_.find(ino);
   return found == inodes_.end() ? nullptr : found->second.lock();
 }
 
 std::vector<std::shared_ptr<Handle>> Handles::handles_of(Ino ino) {
   std::vector<std::shared_ptr<Handle>> found;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [id, handle] : handles_) {
     if (handle->inode->ino() == ino) found.push_back(handle);
   }
@@ -63,7 +63,7 @@ std::vector<std::shared_ptr<Handle>> Handles::handles_of(Ino ino) {
 }
 
 bool Handles::may_have_stores(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return kernel_files_.has_writers(ino) && std::ranges::any_of(handles_, [&](const auto& open) {
            const Handle& handle = *open.second;
            return handle.reads && handle.writes && handle.inode->ino() == ino;
@@ -78,7 +78,7 @@ Status Handles::report_writers_loss(Ino ino) {
 }
 
 std::shared_ptr<Handle> Handles::makers_handle(Ino ino, pid_t thread) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!kernel_files_.has_writers(ino)) return nullptr;
   for (const auto& [id, handle] : handles_) {
     if (handle->is_new && handle->opener == thread && handle->inode->ino() == ino) return handle;
@@ -88,7 +88,7 @@ std::shared_ptr<Handle> Handles::makers_handle(Ino ino, pid_t thread) {
 
 bool Handles::is_only_handle(const Handle& handle) {
   if (handle.inode->kernel->openers().size() > 1) return false;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::ranges::none_of(handles_, [&](const auto& open) {
     return open.first != handle.id && open.second->inode == handle.inode;
   });
@@ -96,7 +96,7 @@ bool Handles::is_only_handle(const Handle& handle) {
 
 bool Handles::is_running(Ino ino) {
   std::vector<std::shared_ptr<Handle>> readers;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (const auto& [id, handle] : handles_) {
     if (!handle->writes && handle->inode->ino() == ino) readers.push_back(handle);
   }
@@ -115,7 +115,7 @@ void Handles::drain(Ino ino) {
 
 std::vector<std::shared_ptr<OpenInode>> Handles::open_inodes() {
   std::vector<std::shared_ptr<OpenInode>> all;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [ino, inode] : inodes_) {
     if (auto open = inode.lock()) all.push_back(std::move(open));
   }

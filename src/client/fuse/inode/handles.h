@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/mutex.h"
 #include "client/fuse/inode/open_inode.h"
 #include "client/fuse/share/advisory_locks.h"
 #include "client/fuse/writeback/page_keeper.h"
@@ -116,10 +117,11 @@ class Handles {
   KernelFiles& kernel_files_;
   WriteBudget budget_;
   WriteSpool spool_;
-  std::mutex noting_, mutex_;
-  uint64_t last_id_;
-  std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
-  std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
+  std::mutex noting_;
+  Mutex mutex_;
+  uint64_t last_id_ AHEAD_GUARDED_BY(mutex_);
+  std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_ AHEAD_GUARDED_BY(mutex_);
+  std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_ AHEAD_GUARDED_BY(mutex_);
 };
 
 }  // namespace ahead::client::mount

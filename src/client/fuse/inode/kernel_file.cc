@@ -7,14 +7,14 @@
 namespace ahead::client::mount {
 
 void KernelFile::add_opener(const std::shared_ptr<OpenInode>& opener) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(openers_, [](const auto& one) { return one.expired(); });
   openers_.push_back(opener);
 }
 
 std::vector<std::shared_ptr<OpenInode>> KernelFile::openers() {
   std::vector<std::shared_ptr<OpenInode>> all;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& weak : openers_) {
     if (auto opener = weak.lock()) all.push_back(std::move(opener));
   }
@@ -36,30 +36,8 @@ void KernelFile::drain_all_but(const OpenInode* own) {
 
 bool KernelFile::has_unsaved() { return std::ranges::any_of(openers(), &OpenInode::has_unsaved); }
 
-void KernelFile::note_pages_show(Version content, bool only_first) {
-  const std::lock_guard lock(mutex_);
-  if (!paged_version_ || (!only_first && content > *paged_version_)) paged_version_ = content;
-}
-
-// Each change raises the version by one, so a gap is somebody else's.
-void KernelFile::note_own_changes(size_t count, Version content) {
-  seen_pages.note_own_changes(count, content);
-  const std::lock_guard lock(mutex_);
-  if (paged_version_ == content - count) paged_version_ = content;
-}
-
-void KernelFile::note_pages_refused() {
-  const std::lock_guard lock(mutex_);
-  paged_version_ = 0;
-}
-
-bool KernelFile::may_pages_lack(Version content) {
-  const std::lock_guard lock(mutex_);
-  return paged_version_ && content > *paged_version_;
-}
-
 std::shared_ptr<KernelFile> KernelFiles::open(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::shared_ptr<KernelFile> file = open_[ino].lock();
   if (!file) open_[ino] = file = std::make_shared<KernelFile>(ino);
   if (open_.size() < sweep_at_) return file;
@@ -69,28 +47,28 @@ std::shared_ptr<KernelFile> KernelFiles::open(Ino ino) {
 }
 
 std::shared_ptr<KernelFile> KernelFiles::find(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = open_.find(ino);
   return found == open_.end() ? nullptr : found->second.lock();
 }
 
 void KernelFiles::add_writer(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   written_.insert(ino);
 }
 
 void KernelFiles::remove_writer(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   written_.erase(written_.find(ino));
 }
 
 bool KernelFiles::has_writers(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return written_.contains(ino);
 }
 
 std::optional<PageDrop> KernelFiles::check_pages(const Inode& file) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto [known, added] = pages_.try_emplace(file.ino);
   Pages& pages = known->second;
   if (added || pages.version != file.content_version) pages = {file.content_version, ++last_drop_};
@@ -102,23 +80,23 @@ std::optional<PageDrop> KernelFiles::check_pages(const Inode& file) {
 }
 
 void KernelFiles::note_dropped(const PageDrop& drop) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto known = pages_.find(drop.ino);
   if (known != pages_.end() && known->second.drop == drop.serial) known->second.drop = 0;
 }
 
 void KernelFiles::forget_pages(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   pages_.erase(ino);
   least_sizes_.erase(ino);
 }
 
 void KernelFiles::note_size_given(Ino ino, uint64_t size) {
   if (const auto open = find(ino)) {
-    open->size_floor.note_given(size);
-    if (const auto opener = open->furthest_opener()) opener->note_size_given(size);
+    const auto opener = open->furthest_opener();
+    opener ? opener->note_size_given(size) : open->note_size_given(size, size);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   uint64_t& least = least_sizes_.try_emplace(ino, size).first->second;
   least = std::min(least, size);
 }
@@ -127,40 +105,40 @@ void KernelFiles::note_size_taken(Ino ino, uint64_t size) {
   if (const auto open = find(ino)) {
     if (const auto opener = open->furthest_opener()) opener->note_size_taken(size);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto least = least_sizes_.find(ino); least != least_sizes_.end()) least->second = size;
 }
 
 bool KernelFiles::may_lack_size(const Inode& file) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   // A write makes the kernel ignore a reply too.
   const auto least = least_sizes_.find(file.ino);
   return least == least_sizes_.end() || least->second < file.size || written_.contains(file.ino);
 }
 
 bool KernelFiles::widen(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return widened_.insert(ino).second;
 }
 
 bool KernelFiles::is_widened(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return widened_.contains(ino);
 }
 
 void KernelFiles::note_known(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   known_[ino]++;
 }
 
 bool KernelFiles::is_known(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return known_.contains(ino);
 }
 
 void KernelFiles::forget(Ino ino, uint64_t times) {
   forget_pages(ino);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto known = known_.find(ino); known != known_.end()) {
     if ((known->second -= std::min(times, known->second)) == 0) known_.erase(known);
   }

@@ -9,19 +9,15 @@
 #include <unordered_set>
 #include <vector>
 
-#include "client/fuse/pages/followers.h"
-#include "client/fuse/pages/kernel_size.h"
-#include "client/fuse/pages/lookers.h"
-#include "client/fuse/pages/seen_pages.h"
-#include "client/fuse/pages/size_floor.h"
-#include "client/fuse/pages/stale_pages.h"
+#include "base/mutex.h"
+#include "client/fuse/pages/kernel_pages.h"
 
 namespace ahead::client::mount {
 
 class OpenInode;
 
 // Lasts while anybody has the file open. For any thread.
-class KernelFile {
+class KernelFile : public KernelPages {
  public:
   explicit KernelFile(Ino file) : ino(file) {}
 
@@ -34,32 +30,13 @@ class KernelFile {
   void drain_all_but(const OpenInode* own);
   bool has_unsaved();
 
-  // The kernel drops its pages when the size or the mtime changes, but a colleague's change may
-  // keep both, or hide behind a write of our own. So this notes that they lack no change up to that
-  // version. With `only_first`, it counts only if nothing has been noted before.
-  void note_pages_show(Version content, bool only_first = false);
-  // So many changes of this mount's keep it so, if they alone have led to that version.
-  void note_own_changes(size_t count, Version content);
-  // They hold stores that have been refused, so they are to be dropped like old ones.
-  void note_pages_refused();
-  // False while nobody has opened the file for reading.
-  bool may_pages_lack(Version content);
-
   const Ino ino;
-  KernelSize size;
-  Followers followers;
-  Lookers lookers;
-  PossibleSizes possible_sizes;
-  SizeFloor size_floor;
-  StalePages stale_pages;
-  SeenPages seen_pages;
   std::atomic<Version> mode_told_at = UINT64_MAX;  // an access version: see kernel_checks.h
   std::atomic<bool> awaits_name = false;  // O_TMPFILE has made it, and it has not been linked
 
  private:
-  std::mutex mutex_;  // nothing is taken under it
-  std::vector<std::weak_ptr<OpenInode>> openers_;
-  std::optional<Version> paged_version_;
+  Mutex mutex_;  // nothing is taken under it
+  std::vector<std::weak_ptr<OpenInode>> openers_ AHEAD_GUARDED_BY(mutex_);
 };
 
 // The dropping of a file's old pages, which others may count on only once it is over.
@@ -106,15 +83,16 @@ class KernelFiles {
     uint64_t drop = 0;  // the serial of the one that is awaited, if any is
   };
 
-  std::mutex mutex_;
-  uint64_t last_drop_ = 0;
-  size_t sweep_at_ = 0;
-  std::unordered_map<Ino, std::weak_ptr<KernelFile>> open_;
-  std::unordered_multiset<Ino> written_;
-  std::unordered_map<Ino, Pages> pages_;
-  std::unordered_map<Ino, uint64_t> least_sizes_;
-  std::unordered_map<Ino, uint64_t> known_;  // how often the kernel has been told
-  std::unordered_set<Ino> widened_;
+  Mutex mutex_;
+  uint64_t last_drop_ AHEAD_GUARDED_BY(mutex_) = 0;
+  size_t sweep_at_ AHEAD_GUARDED_BY(mutex_) = 0;
+  std::unordered_map<Ino, std::weak_ptr<KernelFile>> open_ AHEAD_GUARDED_BY(mutex_);
+  std::unordered_multiset<Ino> written_ AHEAD_GUARDED_BY(mutex_);
+  std::unordered_map<Ino, Pages> pages_ AHEAD_GUARDED_BY(mutex_);
+  std::unordered_map<Ino, uint64_t> least_sizes_ AHEAD_GUARDED_BY(mutex_);
+  std::unordered_map<Ino, uint64_t> known_
+      AHEAD_GUARDED_BY(mutex_);  // how often the kernel has been told
+  std::unordered_set<Ino> widened_ AHEAD_GUARDED_BY(mutex_);
 };
 
 }  // namespace ahead::client::mount

@@ -23,16 +23,17 @@ Mutation whole_unlock(Ino file, LockOwner owner) {
 OpenInode::LockTurn::LockTurn(OpenInode& inode) : inode_(inode), locking_(inode.locking_) {}
 
 OpenInode::LockTurn::LockTurn(OpenInode& inode, LockOwner owner, HandleId through) : inode_(inode) {
-  Lock lock(inode.mutex_);
-  inode.changed_.wait(lock, [&] { return inode.announced_releases_ == 0; });
+  MutexLock lock(inode.mutex_);
+  inode.changed_.wait(
+      lock, [&]() AHEAD_REQUIRES(inode.mutex_) { return inode.announced_releases_ == 0; });
   lock.unlock();
-  locking_ = Lock(inode.locking_);
+  locking_ = std::unique_lock(inode.locking_);
   lock.lock();
   inode.asking_ = {owner, through};
 }
 
 OpenInode::LockTurn::~LockTurn() {
-  const Lock lock(inode_.mutex_);
+  const MutexLock lock(inode_.mutex_);
   inode_.asking_.reset();
 }
 
@@ -46,14 +47,14 @@ OpenInode::Announcement OpenInode::announce_release(HandleId taken_through) {
 
 OpenInode::Announcement OpenInode::announce_release_if(
     const std::function<bool(LockOwner, HandleId)>& is_released) {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto matches = [&](const auto& held) { return is_released(held.first, held.second); };
   // A process that was killed may have left its request on the way.
   if (!(asking_ && matches(*asking_)) && std::ranges::none_of(lock_owners_, matches))
     return nullptr;
   announced_releases_++;
   return {this, [](OpenInode* self) {
-            const Lock ending(self->mutex_);
+            const MutexLock ending(self->mutex_);
             self->announced_releases_--;
             self->changed_.notify_all();
           }};
@@ -68,15 +69,15 @@ Status OpenInode::lock(const LockTurn&, const Mutation& request, HandleId throug
   drain();
   Result<Inode> inode = share_.inode(ino_);
   AHEAD_TRY(inode);
-  const auto note_taken = [&] {
+  const auto note_taken = [&]() AHEAD_REQUIRES(mutex_) {
     ranges_ = ranges_after(request);
     locked_at_ = std::max(locked_at_, inode->content_version);
     fresh_at_ = Clock::now();
     lock_owners_[owner_of(request)] = through;
-    share_.client().held_locks().add(ino_, stream_->id);
+    share_.client().held_locks().add(ino_, queue_.stream()->id);
   };
   if (keep_lock_for(request, !guards.empty())) {
-    const Lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!kept_.is_held()) return Error{EIO};
     if (!kept_.grant(request)) return Error{EAGAIN};
     return note_taken(), Status();
@@ -108,7 +109,7 @@ std::vector<wire::Lock> OpenInode::ranges_after(const Mutation& request) const {
 }
 
 bool OpenInode::ends_last_lock(const LockTurn&, const Mutation& request) {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return ranges_after(request).empty();
 }
 
@@ -119,9 +120,9 @@ Status OpenInode::unlock(Mutation request) {
   };
   if (!holds_locks(owner)) return {};
   // The link, too, takes an owner for a holder until it has unlocked the whole file.
-  if (const Lock lock(mutex_); std::ranges::none_of(ranges_after(request), is_owners))
+  if (const MutexLock lock(mutex_); std::ranges::none_of(ranges_after(request), is_owners))
     request = whole_unlock(ino_, owner);
-  const auto forget = [&] {
+  const auto forget = [&]() AHEAD_REQUIRES(mutex_) {
     ranges_ = ranges_after(request);
     if (request.offset == 0 && request.length == 0) lock_owners_.erase(owner);
     if (!lock_owners_.contains(owner)) expected_releases_.erase(HandleId{owner.id});
@@ -133,19 +134,19 @@ Status OpenInode::unlock(Mutation request) {
   };
   drain();
   if (keep_lock_for(request, false)) {
-    const Lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (kept_.is_held() && kept_.grant(request)) return forget(), Status();
   }
   StepWriter steps;
   steps.add(request);
   const Result<Verdict> verdict = exchange(std::move(steps), {}, forget);
   if (verdict && passed(*verdict)) return {};
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   forget();
   return Error{EIO};
 }
 
-bool OpenInode::may_be_next_holders(Version content, const Lock&) const {
+bool OpenInode::may_be_next_holders(Version content) const {
   return !lock_owners_.empty() && content > locked_at_;
 }
 
@@ -153,10 +154,10 @@ bool OpenInode::may_be_next_holders(Version content, const Lock&) const {
 Status OpenInode::confirm_locks() {
   const Result<Inode> inode = share_.inode(ino_);
   AHEAD_TRY(inode);
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (lock_owners_.empty()) return {};
-  if (!stream_) return Error{EIO};
-  const StreamId holder = stream_->id;
+  if (!queue_.stream()) return Error{EIO};
+  const StreamId holder = queue_.stream()->id;
   lock.unlock();
   StepWriter steps;
   steps.add(guess_about(*inode, Aspect::attributes));
@@ -170,19 +171,6 @@ Status OpenInode::confirm_locks() {
   return {};
 }
 
-bool OpenInode::has_unsaved_under(StreamId guard) {
-  const Lock lock(mutex_);
-  const auto is_guarded = [&](const Parcel& parcel) { return parcel.guards.contains(guard); };
-  return is_guarded(unsent_) || std::ranges::any_of(sent_, is_guarded);
-}
-
-std::set<pid_t> OpenInode::unsaved_writers() {
-  const Lock lock(mutex_);
-  std::set<pid_t> writers = unsent_.writers;
-  for (const Parcel& parcel : sent_) writers.insert(parcel.writers.begin(), parcel.writers.end());
-  return writers;
-}
-
 bool OpenInode::is_leased() {
   Inode file;
   if (!share_.cache().find_inode(ino_, file)) return false;
@@ -192,7 +180,7 @@ bool OpenInode::is_leased() {
 
 // Only the servers can tell whether a lock that guards the taker has been lost.
 bool OpenInode::keep_lock_for(const Mutation& request, bool is_guarded) {
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   const Time now = boot_time();
   const bool is_wanted =
       !is_guarded && kept_.suits(request) &&
@@ -206,14 +194,15 @@ bool OpenInode::keep_lock_for(const Mutation& request, bool is_guarded) {
 }
 
 bool OpenInode::renew_kept_lock(const Mutation& request) {
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   const Mutation renewal = kept_.renewal(request);
   lock.unlock();
   StepWriter steps;
   steps.add(renewal);
   const Time asked_at = boot_time();
-  const Result<Verdict> verdict =
-      exchange(std::move(steps), {}, [&] { kept_.note_renewed(renewal, asked_at); });
+  const Result<Verdict> verdict = exchange(std::move(steps), {}, [&]() AHEAD_REQUIRES(mutex_) {
+    kept_.note_renewed(renewal, asked_at);
+  });
   lock.lock();
   if (!verdict || !passed(*verdict) || !kept_.covers(request, boot_time()))
     return kept_.note_refused(boot_time()), false;
@@ -229,8 +218,8 @@ void OpenInode::give_back_unless_renewed(Time term_end) {
     if (!self) return;
     self->budget_.count_batches(+1);  // so that the daemon waits for it as it stops
     start_when_possible(self->share_.client(), [self, term_end] {
-      const Lock locking(self->locking_);
-      if (Lock lock(self->mutex_); self->kept_.term_end() == term_end) {
+      const std::lock_guard locking(self->locking_);
+      if (MutexLock lock(self->mutex_); self->kept_.term_end() == term_end) {
         lock.unlock();
         self->give_back_kept_lock();
       }
@@ -240,29 +229,30 @@ void OpenInode::give_back_unless_renewed(Time term_end) {
 }
 
 void OpenInode::give_back_kept_lock() {
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!kept_.is_held()) return;
   StepWriter steps = kept_.giving_back(ino_);
   lock.unlock();
-  const Result<Verdict> verdict = exchange(std::move(steps), {}, [this] { kept_.end(); });
+  const Result<Verdict> verdict =
+      exchange(std::move(steps), {}, [this]() AHEAD_REQUIRES(mutex_) { kept_.end(); });
   if (verdict && !passed(*verdict)) lose_locks();
 }
 
 Result<std::optional<HeldLock>> OpenInode::test_lock(const Mutation& request) {
-  Lock locking(locking_);
+  std::unique_lock locking(locking_);
   const bool is_kept = [this] {
-    const Lock lock(mutex_);
+    const MutexLock lock(mutex_);
     return kept_.is_held();
   }();
   if (is_kept && keep_lock_for(request, false)) {
-    const Lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto held = kept_.conflict_with(request);
     return held ? std::optional(HeldLock::of(*held, held->stream)) : std::nullopt;
   }
-  Lock turn(turn_);
-  Lock lock(mutex_);
+  std::unique_lock turn(turn_);
+  MutexLock lock(mutex_);
   AHEAD_TRY(need_stream(lock));
-  const StreamId stream = stream_->id;
+  const StreamId stream = queue_.stream()->id;
   // The answer may have to wait for a keeper that is cut off, and writes to the file must not.
   lock.unlock();
   turn.unlock();
@@ -278,12 +268,12 @@ void OpenInode::warn_of_release(HandleId closed, Time within) {
                      .mode = F_RDLCK,
                      .length = uint64_t(within)});
   std::ignore = exchange(std::move(steps));  // if the stream has ended, so have the locks
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   expected_releases_[closed] = Clock::now() + std::chrono::nanoseconds(within);
 }
 
 Clock::time_point OpenInode::expects_release_until(LockOwner asker) {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Clock::time_point latest;
   for (const auto& [closed, until] : expected_releases_) {
     if (closed != HandleId{asker.id}) latest = std::max(latest, until);
@@ -292,23 +282,23 @@ Clock::time_point OpenInode::expects_release_until(LockOwner asker) {
 }
 
 void OpenInode::note_process(uint64_t owner, pid_t process) {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (lock_owners_.contains({owner, false})) lock_processes_[owner] = process;
 }
 
 pid_t OpenInode::process_of(uint64_t owner) {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = lock_processes_.find(owner);
   return found == lock_processes_.end() ? 0 : found->second;
 }
 
 void OpenInode::wait_for_unlock(std::chrono::nanoseconds at_most) {
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   changed_.wait_for(lock, at_most);
 }
 
 std::vector<LockOwner> OpenInode::lock_owners(HandleId taken_through) {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<LockOwner> owners;
   for (const auto& [owner, handle] : lock_owners_) {
     if (handle == taken_through) owners.push_back(owner);
@@ -317,29 +307,30 @@ std::vector<LockOwner> OpenInode::lock_owners(HandleId taken_through) {
 }
 
 std::map<LockOwner, HandleId> OpenInode::lock_owners() {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return lock_owners_;
 }
 
 bool OpenInode::holds_locks(LockOwner owner) {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return lock_owners_.contains(owner);
 }
 
 std::optional<StreamId> OpenInode::guard() {
-  const Lock lock(mutex_);
-  return stream_ && !lock_owners_.empty() ? std::optional(stream_->id) : std::nullopt;
+  const MutexLock lock(mutex_);
+  return queue_.stream() && !lock_owners_.empty() ? std::optional(queue_.stream()->id)
+                                                  : std::nullopt;
 }
 
 void OpenInode::lose_locks() {
-  const Lock turn(turn_);
-  Lock lock(mutex_);
+  const std::lock_guard turn(turn_);
+  MutexLock lock(mutex_);
   drain(lock);
-  lose_stream();
+  queue_.lose_stream();
 }
 
 bool OpenInode::has_locks() {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return !lock_owners_.empty();
 }
 

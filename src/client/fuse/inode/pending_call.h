@@ -25,7 +25,8 @@ class PendingCall {
   // caller can be let go only while the latest has expired, and gets EIO: it may have been made.
   virtual Result<Verdict> deliver(Ino ino, const SendChange& send) = 0;
   // If the caller is let go before the next call of this, it leaves that handle's writes behind.
-  // They must land on top of nobody's: see OpenInode::abandon. Jobs here wait for them instead.
+  // They must land on top of nobody's: see WritebackQueue::abandon. Jobs here wait for them
+  // instead.
   virtual void note_unsaved(std::optional<HandleId> handle) = 0;
   virtual bool has_mount_ended() const = 0;
 

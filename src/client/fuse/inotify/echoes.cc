@@ -57,7 +57,7 @@ Status Echoes::play(const Folder& folder, Answers answers, const std::function<b
     if (!reached || reached->device != self.device() || reached->ino != folder.ino)
       return errno = ESTALE, false;
     const auto thread = static_cast<pid_t>(syscall(SYS_gettid));
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     plays_[thread] = play;
     lock.unlock();
     const int error = call(opened.get()) ? 0 : errno;
@@ -168,7 +168,7 @@ Status Echoes::change(Ino file, Kind kind) {
 }
 
 std::optional<fuse_entry_param> Echoes::answer(pid_t thread, const Place& place) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!plays_.contains(thread)) return std::nullopt;
   Play& play = *plays_.at(thread);
   if (play.is_over || !play.answers.contains(place)) return std::nullopt;
@@ -184,20 +184,20 @@ std::optional<fuse_entry_param> Echoes::answer(pid_t thread, const Place& place)
 }
 
 bool Echoes::is_playing(pid_t thread) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return plays_.contains(thread);
 }
 
 Status Echoes::admit(pid_t thread) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return plays_.contains(thread) && !plays_.at(thread)->was_busy ? Status() : Error{EBUSY};
 }
 
 void Echoes::finish(pid_t thread, const std::function<void()>& reply) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::shared_ptr<Play> play = plays_.contains(thread) ? plays_.at(thread) : nullptr;
   reply();
-  has_ended_.wait(lock, [&] { return !play || play->is_over; });
+  has_ended_.wait(lock, [&]() AHEAD_REQUIRES(mutex_) { return !play || play->is_over; });
 }
 
 bool Echoes::is_working_folder(Ino ino) {
@@ -210,15 +210,15 @@ bool Echoes::is_open(Ino file, const Place& place) {
   const auto opens_it = [&](const auto& opening) {
     return opening.second.first == file && Clock::now() < opening.second.second;
   };
-  const std::lock_guard lock(openings_mutex_);
+  const MutexLock lock(openings_mutex_);
   const auto names = opened_as_.find(file);
   if (place != Place{} && names != opened_as_.end() && !names->second.contains(place)) return false;
   return std::ranges::any_of(openings_, opens_it) || mount_.handles.open_inode(file);
 }
 
 void Echoes::note_entering(Ino folder) {
-  std::unique_lock lock(mutex_);
-  has_ended_.wait(lock, [&] {
+  MutexLock lock(mutex_);
+  has_ended_.wait(lock, [&]() AHEAD_REQUIRES(mutex_) {
     return std::ranges::none_of(
         plays_, [&](const auto& play) { return play.second->displaced.contains(folder); });
   });
@@ -229,17 +229,18 @@ void Echoes::note_entering(Ino folder) {
 }
 
 bool Echoes::await_displacement(Ino file) {
-  std::unique_lock lock(mutex_);
-  const auto ends_after = [&](Clock::time_point time) {
+  MutexLock lock(mutex_);
+  const auto ends_after = [&](Clock::time_point time) AHEAD_REQUIRES(mutex_) {
     return displaced_.contains(file) && displaced_[file] > time;
   };
   if (!ends_after(Clock::now() - kLatestLookUp)) return false;
-  has_ended_.wait_for(lock, kLongestOpening, [&] { return !ends_after(Clock::now()); });
+  has_ended_.wait_for(lock, kLongestOpening,
+                      [&]() AHEAD_REQUIRES(mutex_) { return !ends_after(Clock::now()); });
   return true;
 }
 
 bool Echoes::note_opening(Ino file, const Place& place, pid_t thread) {
-  std::unique_lock lock(openings_mutex_);
+  MutexLock lock(openings_mutex_);
   const Clock::time_point now = Clock::now();
   openings_[thread] = {file, now + kLongestOpening};
   opened_as_[file].insert(place);
@@ -257,7 +258,7 @@ bool Echoes::note_opening(Ino file, const Place& place, pid_t thread) {
 }
 
 void Echoes::note_opened(pid_t thread) {
-  const std::lock_guard lock(openings_mutex_);
+  const MutexLock lock(openings_mutex_);
   openings_.erase(thread);
 }
 

@@ -14,6 +14,7 @@
 #include <map>
 #include <set>
 
+#include "base/mutex.h"
 #include "client/fuse/inode/handles.h"
 #include "client/fuse/lookup/dentry_tracker.h"
 
@@ -87,17 +88,19 @@ class Echoes {
   bool await_displacement(Ino file);
 
   const MountParts mount_;
-  std::mutex mutex_;
-  std::map<pid_t, std::shared_ptr<Play>> plays_;
+  Mutex mutex_;
+  std::map<pid_t, std::shared_ptr<Play>> plays_ AHEAD_GUARDED_BY(mutex_);
   std::condition_variable has_ended_;
-  std::map<Ino, Clock::time_point> displaced_;  // with the end of their echoes, or max() until then
-  std::map<Ino, Clock::time_point> entered_;    // with when /proc will surely show that
+  std::map<Ino, Clock::time_point> displaced_
+      AHEAD_GUARDED_BY(mutex_);  // with the end of their echoes, or max() until then
+  std::map<Ino, Clock::time_point> entered_
+      AHEAD_GUARDED_BY(mutex_);  // with when /proc will surely show that
 
-  std::mutex openings_mutex_;  // after mutex_
+  Mutex openings_mutex_;  // after mutex_
   // An open that fails is never noted, so these are given up after a while.
-  std::map<pid_t, std::pair<Ino, Clock::time_point>> openings_;
-  std::map<Ino, std::set<Place>> opened_as_;
-  size_t sweep_at_ = 0;
+  std::map<pid_t, std::pair<Ino, Clock::time_point>> openings_ AHEAD_GUARDED_BY(openings_mutex_);
+  std::map<Ino, std::set<Place>> opened_as_ AHEAD_GUARDED_BY(openings_mutex_);
+  size_t sweep_at_ AHEAD_GUARDED_BY(openings_mutex_) = 0;
 };
 
 }  // namespace ahead::client::mount

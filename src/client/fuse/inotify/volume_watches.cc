@@ -96,7 +96,7 @@ void VolumeWatches::drop(Ino ino) {
 }
 
 void VolumeWatches::hear(const SavedChange& change) {
-  if (const std::lock_guard lock(mutex_);
+  if (const MutexLock lock(mutex_);
       change.kind == Kind::gap || tasks_.size() > kMaxNewsForWatchers) {
     has_gap_ = true;
     return has_tasks_.notify_one();
@@ -105,7 +105,7 @@ void VolumeWatches::hear(const SavedChange& change) {
 }
 
 void VolumeWatches::post(std::function<void()> task) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   tasks_.push_back(std::move(task));
   has_tasks_.notify_one();
 }
@@ -117,15 +117,15 @@ void VolumeWatches::run(const std::stop_token& stop) {
     tell_doubted();
     if (Clock::now() >= next_check_) check_some();
     const bool is_waiting = !postponed_.empty() || !doubts_.empty() || !stored_closes_.empty();
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     has_tasks_.wait_until(
         lock, stop, is_waiting ? std::min(next_check_, Clock::now() + kFirstPause) : next_check_,
-        [this] { return !tasks_.empty() || has_gap_; });
+        [this]() AHEAD_REQUIRES(mutex_) { return !tasks_.empty() || has_gap_; });
   }
 }
 
 void VolumeWatches::do_tasks() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto tasks = std::exchange(tasks_, {});
   const bool has_gap = std::exchange(has_gap_, false);
   lock.unlock();

@@ -8,6 +8,7 @@
 
 #include <deque>
 
+#include "base/mutex.h"
 #include "client/fuse/inotify/echoes.h"
 #include "client/fuse/inotify/watch.h"
 
@@ -67,10 +68,10 @@ class VolumeWatches {
 
   const WatchedMount mount_;
 
-  std::mutex mutex_;  // for the next three
+  Mutex mutex_;
   std::condition_variable_any has_tasks_;
-  std::deque<std::function<void()>> tasks_;
-  bool has_gap_ = false;
+  std::deque<std::function<void()>> tasks_ AHEAD_GUARDED_BY(mutex_);
+  bool has_gap_ AHEAD_GUARDED_BY(mutex_) = false;
 
   // These are the thread's alone.
   std::map<Ino, Watch> watches_;

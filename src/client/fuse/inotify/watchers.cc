@@ -36,7 +36,7 @@ void Watchers::begin() {
 // The volumes' threads may be waiting for the client's, and that for our lock.
 void Watchers::end() {
   thread_ = {};
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   has_ended_ = true;
   const auto ending = std::exchange(volumes_, {});
   lock.unlock();
@@ -44,7 +44,7 @@ void Watchers::end() {
 
 Watchers::~Watchers() { mount_.share.client().hear_of_changes({}); }
 
-VolumeWatches* Watchers::watches_for(Ino ino, const std::lock_guard<std::mutex>&) {
+VolumeWatches* Watchers::watches_for(Ino ino) {
   try {
     return has_ended_ ? nullptr : &volumes_.try_emplace(volume_of(ino), mount_).first->second;
   } catch (const std::system_error&) {
@@ -61,8 +61,8 @@ Status Watchers::note_watch(const Inode& inode, const Place& place) {
   }
   if (!can_tell()) return {};
   Result<Watch> watch = VolumeWatches::prepare(mount_, inode, place);
-  const std::lock_guard lock(mutex_);
-  VolumeWatches* const volume = watch ? watches_for(inode.ino, lock) : nullptr;
+  const MutexLock lock(mutex_);
+  VolumeWatches* const volume = watch ? watches_for(inode.ino) : nullptr;
   if (!volume) return {};  // it is tried again once it has been found in /proc
   known_[inode.ino] = Clock::now();
   volume->add(std::move(*watch));
@@ -70,7 +70,7 @@ Status Watchers::note_watch(const Inode& inode, const Place& place) {
 }
 
 void Watchers::hear(const std::vector<SavedChange>& changes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const SavedChange& change : changes) {
     const bool is_gap = change.kind == Kind::gap;
     for (auto& [id, volume] : volumes_) {
@@ -88,9 +88,10 @@ void Watchers::hear(const std::vector<SavedChange>& changes) {
 
 void Watchers::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     has_unclaimed_.wait_until(lock, stop, earliest_look_, [] { return false; });
-    has_unclaimed_.wait_until(lock, stop, latest_look_, [this] { return !unclaimed_.empty(); });
+    has_unclaimed_.wait_until(lock, stop, latest_look_,
+                              [this]() AHEAD_REQUIRES(mutex_) { return !unclaimed_.empty(); });
     lock.unlock();
     look_for_watches(stop);
   }
@@ -100,7 +101,7 @@ void Watchers::look_for_watches(const std::stop_token& stop) {
   const std::chrono::nanoseconds before = processor_time();
   const Clock::time_point start = Clock::now();
   const auto earlier_news = [&] {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return std::ssize(unclaimed_);
   }();
   std::map<Ino, std::vector<SavedChange>> found;
@@ -112,7 +113,7 @@ void Watchers::look_for_watches(const std::stop_token& stop) {
   earliest_look_ = start + kLeastRest * cost;
   latest_look_ = start + kLeastIdleRest + kLongestRest * cost;
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const SavedChange& change : unclaimed_) {
     const auto watch = found.find(found.contains(change.folder) ? change.folder : change.ino);
     if (watch != found.end()) watch->second.push_back(change);
@@ -123,12 +124,12 @@ void Watchers::look_for_watches(const std::stop_token& stop) {
   for (auto& [ino, missed] : found) {
     if (has_gap) missed.push_back({.kind = Kind::gap});
     known_.try_emplace(ino);
-    if (VolumeWatches* const volume = watches_for(ino, lock)) volume->adopt(ino, std::move(missed));
+    if (VolumeWatches* const volume = watches_for(ino)) volume->adopt(ino, std::move(missed));
   }
   // The kernel adds a watch only after its look-up has been answered.
-  std::erase_if(known_, [&](const auto& watch) {
+  std::erase_if(known_, [&](const auto& watch) AHEAD_REQUIRES(mutex_) {
     if (found.contains(watch.first) || watch.second + 1min > start) return false;
-    if (VolumeWatches* const volume = watches_for(watch.first, lock)) volume->drop(watch.first);
+    if (VolumeWatches* const volume = watches_for(watch.first)) volume->drop(watch.first);
     return true;
   });
 }

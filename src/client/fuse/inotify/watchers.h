@@ -12,6 +12,7 @@
 // one who may not list it, and there is no sure way to learn that such a user has a watch.
 #pragma once
 
+#include "base/mutex.h"
 #include "client/fuse/inotify/volume_watches.h"
 
 namespace ahead::client::mount {
@@ -34,17 +35,19 @@ class Watchers {
   void run(const std::stop_token& stop);
   void look_for_watches(const std::stop_token& stop);
   // Null after the end, and while no thread can be started.
-  VolumeWatches* watches_for(Ino ino, const std::lock_guard<std::mutex>&);
+  VolumeWatches* watches_for(Ino ino) AHEAD_REQUIRES(mutex_);
 
   const WatchedMount mount_;
   std::atomic_flag has_refused_;
 
-  std::mutex mutex_;  // for the next five
+  Mutex mutex_;
   std::condition_variable_any has_unclaimed_;
-  std::map<VolumeId, VolumeWatches> volumes_;
-  std::map<Ino, Clock::time_point> known_;  // with the time of their latest look-up
-  std::vector<SavedChange> unclaimed_;      // until the next look_for_watches()
-  bool has_ended_ = false;
+  std::map<VolumeId, VolumeWatches> volumes_ AHEAD_GUARDED_BY(mutex_);
+  std::map<Ino, Clock::time_point> known_
+      AHEAD_GUARDED_BY(mutex_);  // with the time of their latest look-up
+  std::vector<SavedChange> unclaimed_
+      AHEAD_GUARDED_BY(mutex_);  // until the next look_for_watches()
+  bool has_ended_ AHEAD_GUARDED_BY(mutex_) = false;
 
   Clock::time_point earliest_look_, latest_look_;  // the thread's alone
   std::jthread thread_;

@@ -68,18 +68,18 @@ void SelfAccess::begin(const std::string& mount_path, dev_t device) {
 void SelfAccess::look_up_private_folder() { std::ignore = look_up("/" + private_folder()); }
 
 void SelfAccess::end() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   ended_ = true;
-  finished_.wait(lock, [this] { return calls_ == 0; });
+  finished_.wait(lock, [this]() AHEAD_REQUIRES(mutex_) { return calls_ == 0; });
 }
 
 bool SelfAccess::has_ended() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return ended_;
 }
 
 bool SelfAccess::is(pid_t thread) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return threads_.contains(thread);
 }
 
@@ -163,14 +163,14 @@ Status SelfAccess::run(const std::function<bool()>& call) {
 }
 
 bool SelfAccess::start(std::function<void()> call, asio::thread_pool* on) {
-  std::unique_lock counting(mutex_);
+  MutexLock counting(mutex_);
   if (ended_) return false;
   calls_++;
   counting.unlock();
   // What the call holds goes before it counts as over, since that may start another.
   const auto make_call = [this, held = std::make_shared<std::function<void()>>(std::move(call))] {
     const auto thread = static_cast<pid_t>(syscall(SYS_gettid));
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     threads_.insert(thread);
     lock.unlock();
     std::exchange(*held, nullptr)();

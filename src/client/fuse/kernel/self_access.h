@@ -13,11 +13,11 @@
 #include <condition_variable>
 #include <functional>
 #include <future>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "client/fuse/caller/system_call.h"
 #include "fs/inode.h"
@@ -81,11 +81,11 @@ class SelfAccess {
 
   std::string mount_path_;
   std::atomic<dev_t> device_ = 0;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable finished_;
-  size_t calls_ = 0;  // that have been started and are not over
-  bool ended_ = false;
-  std::set<pid_t> threads_;
+  size_t calls_ AHEAD_GUARDED_BY(mutex_) = 0;  // that have been started and are not over
+  bool ended_ AHEAD_GUARDED_BY(mutex_) = false;
+  std::set<pid_t> threads_ AHEAD_GUARDED_BY(mutex_);
   // For when no thread can be started, as when jobs' checkpoints have used up RLIMIT_NPROC.
   std::optional<asio::thread_pool> spare_thread_;
   // Without can_skip_flush. A close that waited on the spare thread could hold up the very request

@@ -21,7 +21,7 @@ DentryTracker::DentryTracker(Share& share, SelfAccess& self_access)
     for (const Name& name : names.names) saw({names.folder, name.name}, name.ino);
   });
   share_.client().hear_of_gaps([this] {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     news_lost_ = true;
     changed_.notify_all();
   });
@@ -33,7 +33,7 @@ DentryTracker::~DentryTracker() {
 }
 
 void DentryTracker::told(Ino folder, const Place& place) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Known& known = folders_[folder];
   if (known.times++ == 0) put(folder, place);
   if (known.place == place) return;
@@ -42,7 +42,7 @@ void DentryTracker::told(Ino folder, const Place& place) {
 }
 
 void DentryTracker::forgot(Ino folder, uint64_t times) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = folders_.find(folder);
   if (found == folders_.end()) return;
   // On a shared host the kernel's count includes what other users have told it.
@@ -53,7 +53,7 @@ void DentryTracker::forgot(Ino folder, uint64_t times) {
 }
 
 void DentryTracker::renamed(const Place& from, const Place& to, bool exchanged) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   renames_++;
   const Ino moved = take(from), displaced = take(to);
   if (moved != Ino::none) put(moved, to);
@@ -62,13 +62,13 @@ void DentryTracker::renamed(const Place& from, const Place& to, bool exchanged) 
 }
 
 void DentryTracker::removed(const Place& place) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto occupant = occupants_.find(place); occupant != occupants_.end())
     folders_.at(occupant->second).removed_from = place.folder;
 }
 
 bool DentryTracker::saw(const Place& place, Ino found) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto occupant = occupants_.find(place);
   if (occupant != occupants_.end() && occupant->second != found) doubt(take(place));
   const auto known = folders_.find(found);
@@ -80,32 +80,32 @@ bool DentryTracker::saw(const Place& place, Ino found) {
 }
 
 void DentryTracker::refused(const Place& place) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto occupant = occupants_.find(place); occupant != occupants_.end())
     doubt(occupant->second);
 }
 
 void DentryTracker::correct_now(Ino folder) {
   const auto patience = 1s + 8 * std::chrono::nanoseconds(share_.client().round_trip());
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!folders_.contains(folder)) return;
   doubt(folder);
   std::deque<Ino>& doubtful = correctors_[volume_of(folder)].doubtful;
   std::erase(doubtful, folder);
   doubtful.push_front(folder);
-  changed_.wait_for(lock, patience, [&, before = folders_[folder].tries] {
+  changed_.wait_for(lock, patience, [&, before = folders_[folder].tries]() AHEAD_REQUIRES(mutex_) {
     return !folders_.contains(folder) || folders_[folder].tries > before;
   });
 }
 
 bool DentryTracker::has_just_moved(Ino folder) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto known = folders_.find(folder);
   return known != folders_.end() && known->second.moved_at > Clock::now() - 1min;
 }
 
 Ino DentryTracker::removed_from(Ino folder) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto known = folders_.find(folder);
   return known == folders_.end() ? Ino::none : known->second.removed_from;
 }
@@ -135,7 +135,7 @@ Ino DentryTracker::take(const Place& place) {
 void DentryTracker::note_working_folders() {
   const std::set<Ino> working = working_folders(self_access_.device());
   std::map<Ino, Place> places;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (Ino at : working) {
     while (folders_.contains(at) && places.emplace(at, folders_[at].place).second) {
       at = places[at].folder;
@@ -156,7 +156,7 @@ void DentryTracker::check_places(const std::map<Ino, Place>& places) {
     steps.add(Guess{Aspect::name, place.folder, place.name, uint64_t(folder)});
   std::ignore =
       share_.submit(std::move(steps)).get();  // if it fails, its verdict corrects the cache
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [folder, place] : places) {
     const bool stays = share_.cache().find_name(place.folder, place.name) == folder;
     if (!stays && folders_.contains(folder)) doubt(folder);
@@ -167,8 +167,8 @@ void DentryTracker::start_correctors(std::stop_token stop) {
   const auto is_due = [](const auto& one) {
     return one.second.has_work() && !one.second.is_running;
   };
-  std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [&] {
+  MutexLock lock(mutex_);
+  while (changed_.wait(lock, stop, [&]() AHEAD_REQUIRES(mutex_) {
     return news_lost_ || std::ranges::any_of(correctors_, is_due);
   }) && !stop.stop_requested()) {
     if (std::exchange(news_lost_, false)) {
@@ -189,7 +189,7 @@ void DentryTracker::start_correctors(std::stop_token stop) {
 }
 
 void DentryTracker::correct_doubtful(Corrector& corrector, std::stop_token stop) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while ((corrector.is_running = corrector.has_work() && !stop.stop_requested())) {
     if (corrector.doubtful.empty()) {
       const std::map<Ino, Place> places = std::exchange(corrector.unchecked, {});
@@ -225,7 +225,7 @@ void DentryTracker::correct_doubtful(Corrector& corrector, std::stop_token stop)
 }
 
 bool DentryTracker::knows(Ino folder) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return folder == Ino::root || folders_.contains(folder);
 }
 
@@ -276,7 +276,7 @@ Result<Place> DentryTracker::place_of(const Inode& folder) {
 // Its parent cannot be listed, as is usual for the folder that holds everybody's homes. Then the
 // user can reach it only by a name that they have given.
 Result<Place> DentryTracker::recall_place_of(const Inode& folder) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto known = folders_.find(folder.ino);
   if (known == folders_.end()) return Error{EACCES};
   Place place{folder.parent, known->second.last_seen.name};

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "client/fuse/kernel/self_access.h"
 #include "client/fuse/share/share.h"
 
@@ -70,9 +71,9 @@ class DentryTracker {
     std::jthread thread;
   };
 
-  void doubt(Ino folder);
-  void put(Ino folder, const Place& place);
-  Ino take(const Place& place);
+  void doubt(Ino folder) AHEAD_REQUIRES(mutex_);
+  void put(Ino folder, const Place& place) AHEAD_REQUIRES(mutex_);
+  Ino take(const Place& place) AHEAD_REQUIRES(mutex_);
   void note_working_folders();
   // Doubts those that are no longer in their places.
   void check_places(const std::map<Ino, Place>& places);
@@ -85,13 +86,13 @@ class DentryTracker {
 
   Share& share_;
   SelfAccess& self_access_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any changed_;
-  std::map<Ino, Known> folders_;
-  std::map<Place, Ino> occupants_;
-  bool news_lost_ = false;
-  uint64_t renames_ = 0;
-  std::map<VolumeId, Corrector> correctors_;
+  std::map<Ino, Known> folders_ AHEAD_GUARDED_BY(mutex_);
+  std::map<Place, Ino> occupants_ AHEAD_GUARDED_BY(mutex_);
+  bool news_lost_ AHEAD_GUARDED_BY(mutex_) = false;
+  uint64_t renames_ AHEAD_GUARDED_BY(mutex_) = 0;
+  std::map<VolumeId, Corrector> correctors_ AHEAD_GUARDED_BY(mutex_);
   std::jthread starter_;
 };
 

@@ -6,8 +6,8 @@
 #include <condition_variable>
 #include <list>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "client/fuse/share/share.h"
 
 namespace ahead::client::mount {
@@ -27,9 +27,9 @@ class Unlinks {
     pid_t thread;
   };
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable counted_;
-  std::list<Unlink> uncounted_;
+  std::list<Unlink> uncounted_ AHEAD_GUARDED_BY(mutex_);
 };
 
 }  // namespace ahead::client::mount

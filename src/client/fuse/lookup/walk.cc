@@ -504,20 +504,20 @@ Error Walk::start_again() {
 }
 
 std::unique_ptr<Walk> Walks::take(pid_t thread) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   auto kept = walks_.extract(thread);
   return kept ? std::move(kept.mapped())
               : std::make_unique<Walk>(share_, dentries_, self_access_, thread);
 }
 
 Ino Walks::reached_by(pid_t thread, const std::optional<SystemCall>& call) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto kept = walks_.find(thread);
   return kept != walks_.end() && kept->second->call() == call ? kept->second->reached() : Ino::none;
 }
 
 void Walks::keep(pid_t thread, std::unique_ptr<Walk> walk) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   walks_[thread] = std::move(walk);
   if (walks_.size() < sweep_at_) return;
   std::erase_if(walks_,

@@ -7,10 +7,10 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <span>
 #include <unordered_map>
 
+#include "base/mutex.h"
 #include "client/fuse/lookup/dot_dot.h"
 #include "client/fuse/lookup/open_guesses.h"
 
@@ -200,9 +200,9 @@ class Walks {
   Share& share_;
   DentryTracker& dentries_;
   const SelfAccess& self_access_;
-  std::mutex mutex_;
-  std::unordered_map<pid_t, std::unique_ptr<Walk>> walks_;
-  size_t sweep_at_ = 0;
+  Mutex mutex_;
+  std::unordered_map<pid_t, std::unique_ptr<Walk>> walks_ AHEAD_GUARDED_BY(mutex_);
+  size_t sweep_at_ AHEAD_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace ahead::client::mount

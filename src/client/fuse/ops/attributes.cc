@@ -26,7 +26,7 @@ void tell_size_of_at_least(MountState& mount, Ino file, uint64_t least) {
     const Result<Inode> saved = mount.share.inode(file);
     if (!saved || !size) return;
     if (*size < std::min(least, saved->size)) continue;
-    if (open) open->size_floor.note_seen(std::min(*size, pending));
+    if (open) open->note_size_at_least(std::min(*size, pending));
     return mount.kernel_files.note_size_taken(file, *size);
   }
 }
@@ -34,24 +34,18 @@ void tell_size_of_at_least(MountState& mount, Ino file, uint64_t least) {
 // Drops the pages and then tells the kernel, if the file has grown: see KernelSize. The
 // caller must hold no folder's lock in the kernel, and must not be truncating the file.
 bool tell_of_growth(MountState& mount, KernelFile& open, uint64_t size) {
-  if (!open.size.is_growth(size)) return false;
+  if (!open.is_growth(size)) return false;
   // This fails only once the mount has gone.
   std::ignore = mount.self_access.drop_pages(open.ino);
-  const auto turn = open.size.turn_to_grow();
-  open.followers.await(size, mount.session);
-  open.size.allow(size);
-  const uint64_t pending = mount.common->pending_sizes.least_of(open.ino);
-  // Each write that ends meanwhile makes the kernel ignore the reply, so that must come quickly.
-  for (int tries = 0; tries < kTries; tries++) {
+  open.grow_to(size, mount.session, [&]() -> Result<bool> {
+    const uint64_t pending = mount.common->pending_sizes.least_of(open.ino);
     const Result<uint64_t> taken = mount.self_access.look_up(open.ino, SelfAccess::kToGrow);
-    if (!taken) break;
-    if (*taken < std::min(size, open.size.allowed())) continue;
+    AHEAD_TRY(taken);
+    if (*taken < std::min(size, open.allowed_size())) return false;
     mount.kernel_files.note_size_taken(open.ino, *taken);
-    open.size_floor.note_seen(std::min(*taken, pending));
-    open.size.note_known(size);
-    break;
-  }
-  open.followers.note_padding(size);  // the kernel has zeroed any later bytes that a page had
+    open.note_size_at_least(std::min(*taken, pending));
+    return true;
+  });
   return true;
 }
 
@@ -81,7 +75,7 @@ Result<struct stat> status_as(Request& request, MountState& user, const Inode& i
   const auto open = kernel ? user.handles.open_inode(inode.ino) : nullptr;
   if (kernel) {
     kernel->drain_all_but(open.get());
-    kernel->lookers.note(request.thread);
+    kernel->note_looker(request.thread);
   }
   // The cache never goes back, and may have gained this client's own writes since `inode`.
   Result<Inode> shown = open ? open->attributes() : user.share.inode(inode.ino);
@@ -92,7 +86,7 @@ Result<struct stat> status_as(Request& request, MountState& user, const Inode& i
     if (open) open->drain();
     shown = newer_on_host(mount, *shown).value_or(*shown);
   }
-  if (kernel) kernel->lookers.note_size_given(shown->size);
+  if (kernel) kernel->note_size_found(shown->size);
   if (inode.is_file()) mount.kernel_files.note_size_given(inode.ino, shown->size);
   mount.common->unlinks.await_counting(user.share, *shown, request.thread);
   if (shown->links == 0 && was_found_by_name(request, *shown)) shown->links = 1;
@@ -117,14 +111,14 @@ Status show_attributes(Request& request, MountState& user, const Inode& inode,
     fit_to_caller(request, status);
     return request.reply(fuse_reply_attr, &status, 0.0), Status();
   }
-  if (open && file) open->followers.note_reader(request.thread);
+  if (open && file) open->note_reader(request.thread);
   if (open && !request.is_self_access()) drop_old_pages(user, *open, inode.content_version);
-  const uint64_t rises = open ? open->size.rises() : 0;
+  const uint64_t changes = open ? open->size_changes() : 0;
   Result<struct stat> status = status_as(request, user, inode);
   AHEAD_TRY(status);
   const bool is_kept = fit_to_reply(request, *status, !file);
   if (open && !tell_of_growth(user, *open, status->st_size) && is_kept)
-    open->size.note_known(status->st_size, rises);
+    open->note_size_known(status->st_size, changes);
   request.reply(fuse_reply_attr, &*status, 0.0);
   return {};
 }
@@ -254,8 +248,7 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
           ? Mutation{.verb = Verb::resize, .ino = ino, .offset = uint64_t(wanted->st_size)}
           : attribute_change(ino, *wanted, which, share.client().now());
   const auto echoed = request.is_self_access() ? request.mount.handles.open_inode(ino) : nullptr;
-  const auto turn =
-      echoed ? echoed->kernel->size.try_turn_to_grow() : std::unique_lock<std::mutex>();
+  const auto turn = echoed ? echoed->kernel->try_turn_to_grow() : std::unique_lock<std::mutex>();
   if (request.is_self_access()) {
     // An echo changes nothing. But the kernel takes the size in its answer whatever it has heard
     // since, which would cut short a mapping of a file that had grown meanwhile.
@@ -338,9 +331,9 @@ Result<struct stat> status_of(Request& request, const Inode& inode) {
 
 struct stat rough_status_of(Request& request, Inode inode) {
   if (const auto open = inode.is_file() ? request.mount.kernel_files.find(inode.ino) : nullptr) {
-    open->lookers.note_size_given(inode.size);
-    inode.size = std::min(inode.size, open->size.allowed());
-    open->lookers.note(request.thread);
+    open->note_size_found(inode.size);
+    inode.size = std::min(inode.size, open->allowed_size());
+    open->note_looker(request.thread);
   }
   if (inode.is_file()) request.mount.kernel_files.note_size_given(inode.ino, inode.size);
   return to_stat(inode, 0);
@@ -350,10 +343,10 @@ void withhold_growth(MountState& mount, fuse_ino_t number, struct stat& status) 
   widen_mode(mount, status);
   if (!S_ISREG(status.st_mode)) return;
   if (const auto open = mount.kernel_files.find(ino_of(number))) {
-    status.st_size = static_cast<off_t>(open->size.limit(status.st_size));
+    status.st_size = static_cast<off_t>(open->size_to_give(status.st_size));
     mount.kernel_files.note_size_given(open->ino, status.st_size);
     // The kernel may not have that much yet. This has it ignore the attributes in the reply.
-    if (open->size.is_growth(status.st_size))
+    if (open->is_growth(status.st_size))
       fuse_lowlevel_notify_inval_inode(mount.session, number, -1, 0);
   }
 }

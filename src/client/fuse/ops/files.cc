@@ -25,7 +25,7 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   // Only before a read from the page cache does the kernel ask for the file's attributes.
   if (file->lock_owner != 0) AHEAD_TRY((*handle)->inode->keep_fresh());
   KernelFile& kernel = *(*handle)->inode->kernel;
-  const auto busy = kernel.lookers.note_busy_page();
+  const auto busy = kernel.note_busy_page();
   const Node node = node_at(number);
   // A read that passes by the page cache names its caller's locks.
   if (file->lock_owner == 0) {
@@ -52,13 +52,15 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   AHEAD_TRY(length);
   if (SharedHost* host = request.mount.host; host && fill)
     AHEAD_TRY(host->revoked_users().admit_fill(request.mount, *(*handle)->inode));
-  if (*length < size && file->lock_owner == 0) kernel.size_floor.note_given(offset + *length);
   if (may_be_stored_to) {
     kernel.seen_pages.note_filled(offset, size, {buffer.get(), *length}, before.content_version,
                                   last_write);
   }
-  if (fill) kernel.followers.note_reader(request.thread);
-  if (fill && *length < size) kernel.followers.note_padding(offset + *length);
+  if (file->lock_owner == 0) {
+    kernel.note_fill(request.thread,
+                     *length < size ? std::optional(offset + *length) : std::nullopt,
+                     fill.has_value());
+  }
   for (MountState* user : request.mount.all_users()) {
     if (const auto open = user->handles.open_inode(node.ino); open && open->is_read_by_jobs)
       user->share.client().note_read_for_jobs();
@@ -163,12 +165,12 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
     // It is RWF_NOAPPEND, which Linux itself refuses so before 6.9. To take it at its word would
     // put an ordinary append over a colleague's bytes, were we ever wrong about the kernel's size.
     if (!call && opened_to_append && is_on_own_node(handle) &&
-        handle.inode->kernel->size_floor.is_above(offset))
+        handle.inode->kernel->is_surely_before_end(offset))
       return Error{EOPNOTSUPP};
-    const bool may_be_at_end = !call && handle.inode->kernel->possible_sizes.contains(offset);
+    const bool may_be_at_end = !call && handle.inode->kernel->may_be_end(offset);
     // Beyond the end it can be, since such a write is refused rather than overwrite anything.
     const bool leaves_gap = !call && opened_to_append && !may_be_at_end && is_on_own_node(handle) &&
-                            handle.inode->kernel->size_floor.is_beyond_all(handle.id, offset);
+                            handle.inode->kernel->is_surely_beyond_end(handle.id, offset);
     const bool may_be_append =
         leaves_gap || (may_be_at_end && !file->writepage && !opened_to_append);
     const Guards guards = guards_of_write(request, handle, file->writepage);
@@ -210,19 +212,6 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
   return taken;
 }
 
-// Before the answer to a write that ends there.
-void allow_size(MountState& mount, const Handle& handle, uint64_t end, fuse_session* session) {
-  if (Lookers& lookers = handle.inode->kernel->lookers;
-      lookers.note_growth(end) && handle.direct &&
-      may_anybody_have_stores(mount, handle.inode->ino()))
-    lookers.await_even_asleep(session);
-  KernelSize& size = handle.inode->kernel->size;
-  std::unique_lock<std::mutex> turn;
-  if (handle.direct && end > size.allowed()) turn = size.turn_to_grow();
-  handle.inode->kernel->followers.await(end, session);
-  if (handle.direct) size.allow(end);
-}
-
 // sync_file_range sends no request, and hears only of an error that the kernel was given. But the
 // kernel also gives that to whoever next closes the file, and then does not tell us of that close,
 // which ends their locks. So nobody else may have the file open, and we take that second copy away.
@@ -247,7 +236,7 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   AHEAD_TRY(handle);
   MountState& mount = request.mount;
   OpenInode& inode = *(*handle)->inode;
-  const auto busy = file->writepage ? inode.kernel->lookers.note_busy_page() : nullptr;
+  const auto busy = file->writepage ? inode.kernel->note_busy_page() : nullptr;
   if (file->writepage) {
     mount.page_keeper.note_page_write(inode.ino(), offset, size);
     for (MountState* user : mount.all_users()) {
@@ -298,10 +287,14 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   }
   if (taken && !receipt.note_answer()) taken = save(**handle);
   // Only now has the page gone that a follower of the file has read, with its padding of zeros.
-  if (taken && !file->writepage) allow_size(mount, **handle, offset + size, first.session);
+  if (taken && !file->writepage) {
+    inode.kernel->await_turn_to_answer(
+        offset + size, (*handle)->direct,
+        [&] { return may_anybody_have_stores(mount, inode.ino()); }, first.session);
+  }
   if (taken && !file->writepage && is_on_own_node(**handle) && (file->flags & O_APPEND) &&
       request.set_interruptible(Interruptible::no))
-    inode.kernel->size_floor.note_write((*handle)->id, offset + size);
+    inode.kernel->note_append((*handle)->id, offset + size);
   taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
   if (guard) dropping.valid() ? dropping.get() : drop();
   guard.reset();
@@ -420,9 +413,6 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   }
   const Mutation first = mutations.front(), last = mutations.back();
   const size_t count = mutations.size();
-  const bool resizes = last.verb == Verb::resize;
-  const uint64_t new_size = last.offset;
-  const uint64_t least_size = last.verb == Verb::write ? last.offset : 0;
   if (open && open->has_locks()) {
     AHEAD_TRY(request.walk().settle());
     AHEAD_TRY(request.await_servers(ino));
@@ -432,23 +422,14 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   } else {
     AHEAD_TRY(request.change(std::move(mutations)));
   }
-  if (resizes && new_size == 0) untold_losses(request.mount).forget(ino);
+  if (last.verb == Verb::resize && last.offset == 0) untold_losses(request.mount).forget(ino);
   if (!kernel) return {};
-  if (resizes) kernel->lookers.note_resize(new_size);
-  if (kernel->lookers.note_growth(least_size))
-    kernel->lookers.await_even_asleep(request.mount.session);
-  kernel->lookers.await(request.mount.self_access, request.mount.session);
-  if (first.verb == Verb::zero)
-    kernel->seen_pages.forget_bytes(first.offset, first.offset + first.length);
-  if (resizes) kernel->seen_pages.forget_bytes(new_size, UINT64_MAX);
-  if (resizes) kernel->possible_sizes.note_taken(new_size, new_size);
-  kernel->possible_sizes.note_write(least_size);
-  kernel->size_floor.note_possible(least_size);
-  const uint64_t rises = kernel->size.rises();
+  kernel->note_reshaped(first, last, request.mount.self_access, request.mount.session);
+  const uint64_t changes = kernel->size_changes();
   const Result<Inode> changed = open ? open->attributes() : request.mount.share.inode(ino);
   AHEAD_TRY(changed);
   kernel->note_own_changes(count, changed->content_version);
-  kernel->size.note_known(changed->size, rises);
+  kernel->note_size_known(changed->size, changes);
   return {};
 }
 

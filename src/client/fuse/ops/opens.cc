@@ -139,10 +139,8 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
     request.mount.share.client().held_locks().note_open(inode.ino, request.thread);
   }
   KernelFile& kernel = *handle->inode->kernel;
-  kernel.size_floor.note_given(inode.size);
+  kernel.note_open(inode);
   handle->inode->note_size_given(inode.size);
-  kernel.lookers.note_size_given(inode.size);
-  kernel.seen_pages.begin(inode.content_version);
   file.fh = static_cast<uint64_t>(handle->id);
   // The page cache would keep an append where the kernel takes the end to be, though a colleague's
   // may be there, and fcntl can set O_APPEND at any time. Where a file that passes by the page
@@ -161,8 +159,8 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   if ((file.flags & O_ACCMODE) != O_WRONLY) {
     const Result<Inode> cached = request.mount.share.inode(inode.ino);
     const Inode latest = cached ? *cached : inode;
-    kernel.size.begin_reading(newer_on_host(request.mount, latest).value_or(latest).size);
-    kernel.note_pages_show(inode.content_version, true);
+    kernel.begin_reading(newer_on_host(request.mount, latest).value_or(latest).size,
+                         inode.content_version);
   }
   if (handle->reads && handle->writes) expect_stores(request.mount, *handle, file);
   return handle->id;
@@ -228,7 +226,7 @@ Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t
   if (const auto handle = request.mount.handles.find(file->fh)) {
     (*handle)->is_new = inode->content_version == 0;
     if (!*name) (*handle)->inode->kernel->awaits_name = true;
-    (*handle)->inode->kernel->size_floor.note_given_at_open(*id, entry->attr.st_size);
+    (*handle)->inode->kernel->note_created(*id, entry->attr.st_size);
   }
   if (*name) note_place(request, inode->ino, {ino_of(folder), name});
   if (!request.reply(fuse_reply_create, &*entry, file)) undo_open(request.mount, *id, inode->ino);

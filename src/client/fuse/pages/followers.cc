@@ -14,13 +14,13 @@ constexpr size_t kMost = 1024;
 }  // namespace
 
 void Followers::note_padding(uint64_t from) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   paddings_.insert(from);
   if (paddings_.size() > kMost) paddings_.erase(std::prev(paddings_.end()));  // it keeps shrinking
 }
 
 void Followers::await(uint64_t size, fuse_session* session) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (paddings_.empty() || *paddings_.begin() >= size) return;
   lock.unlock();
   // One that has read the file once and now computes must not hold up every later append.

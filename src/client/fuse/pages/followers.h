@@ -8,6 +8,7 @@
 
 #include <set>
 
+#include "base/mutex.h"
 #include "client/fuse/caller/noted_threads.h"
 
 struct fuse_session;
@@ -26,8 +27,8 @@ class Followers {
 
  private:
   NotedThreads threads_;
-  std::mutex mutex_;
-  std::set<uint64_t> paddings_;
+  Mutex mutex_;
+  std::set<uint64_t> paddings_ AHEAD_GUARDED_BY(mutex_);
 };
 
 }  // namespace ahead::client::mount

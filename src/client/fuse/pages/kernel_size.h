@@ -13,9 +13,10 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <mutex>
 #include <set>
 #include <utility>
+
+#include "base/mutex.h"
 
 namespace ahead::client::mount {
 
@@ -24,23 +25,23 @@ class KernelSize {
  public:
   // The file has been opened for reading. The kernel has heard of no more than this.
   void begin_reading(uint64_t size) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (std::exchange(is_read_, true)) return;
     raise(allowed_, size);
     known_ = size;
   }
   bool is_growth(uint64_t size) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return is_read_ && size > known_;
   }
   // As much of that size as a reply may give without dropping pages.
   uint64_t limit(uint64_t size) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!is_read_) raise(allowed_, size);
     return std::min(size, allowed_);
   }
   uint64_t allowed() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return allowed_;
   }
   // For allowing growth. Its holder may wait for pages to be read or written, so those must not.
@@ -48,38 +49,38 @@ class KernelSize {
   std::unique_lock<std::mutex> try_turn_to_grow() { return {growing_, std::try_to_lock}; }
   // The kernel may hear of this size.
   void allow(uint64_t size) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     raise(allowed_, size);
   }
   // It has heard, and has no padding below it.
   void note_known(uint64_t size) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     raise(allowed_, size);
     raise(known_, size);
   }
   // The same for a size that may be smaller, and was found after `rises` had been read.
   void note_known(uint64_t size, uint64_t rises) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (rises == rises_) allowed_ = known_ = std::min(known_, size);
     raise(allowed_, size);
     raise(known_, size);
   }
   uint64_t rises() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return rises_;
   }
 
  private:
-  void raise(uint64_t& bound, uint64_t size) {
+  void raise(uint64_t& bound, uint64_t size) AHEAD_REQUIRES(mutex_) {
     bound = std::max(bound, size);
     rises_++;
   }
 
   std::mutex growing_;  // taken before the next
-  std::mutex mutex_;
-  bool is_read_ = false;
-  uint64_t allowed_ = 0, known_ = 0;
-  uint64_t rises_ = 0;  // counts the calls that may have raised one
+  Mutex mutex_;
+  bool is_read_ AHEAD_GUARDED_BY(mutex_) = false;
+  uint64_t allowed_ AHEAD_GUARDED_BY(mutex_) = 0, known_ AHEAD_GUARDED_BY(mutex_) = 0;
+  uint64_t rises_ AHEAD_GUARDED_BY(mutex_) = 0;  // counts the calls that may have raised one
 };
 
 // The sizes that the kernel may have for an open file. It ignores some replies, and does not say
@@ -88,34 +89,34 @@ class PossibleSizes {
  public:
   // A size below the `present` one may be from before a write, and the kernel would ignore it.
   void note_given(uint64_t size, uint64_t present) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     sizes_.insert(updated(size, present));
     if (sizes_.size() > kMost) sizes_.erase(std::next(sizes_.begin()));
   }
   void note_taken(uint64_t size, uint64_t present) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (updated(size, present) == size) sizes_ = {size};
   }
   void note_write(uint64_t end) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (sizes_.empty() || *sizes_.begin() >= end) return;
     sizes_.erase(sizes_.begin(), sizes_.lower_bound(end));
     sizes_.insert(end);
   }
   bool contains(uint64_t size) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return sizes_.contains(size);
   }
 
  private:
   static constexpr size_t kMost = 64;
 
-  uint64_t updated(uint64_t size, uint64_t present) const {
+  uint64_t updated(uint64_t size, uint64_t present) const AHEAD_REQUIRES(mutex_) {
     return std::max(size, sizes_.empty() ? present : std::min(present, *sizes_.begin()));
   }
 
-  std::mutex mutex_;
-  std::set<uint64_t> sizes_;
+  Mutex mutex_;
+  std::set<uint64_t> sizes_ AHEAD_GUARDED_BY(mutex_);
 };
 
 }  // namespace ahead::client::mount

@@ -55,18 +55,18 @@ void Lookers::await(const SelfAccess& own, fuse_session* session) {
 }
 
 void Lookers::note_size_given(uint64_t size) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (size < largest_) cut_to_ = std::min(cut_to_, size);
   largest_ = std::max(largest_, size);
 }
 
 void Lookers::note_resize(uint64_t size) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   largest_ = size;
 }
 
 bool Lookers::note_growth(uint64_t end) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   largest_ = std::max(largest_, end);
   if (end <= cut_to_) return false;
   cut_to_ = UINT64_MAX;

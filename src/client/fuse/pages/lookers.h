@@ -10,6 +10,7 @@
 #include <atomic>
 #include <memory>
 
+#include "base/mutex.h"
 #include "client/fuse/caller/noted_threads.h"
 
 struct fuse_session;
@@ -38,9 +39,10 @@ class Lookers {
  private:
   NotedThreads threads_;
   std::atomic<int> busy_pages_ = 0;
-  std::mutex mutex_;
-  uint64_t largest_ = 0;          // size that the kernel may have
-  uint64_t cut_to_ = UINT64_MAX;  // the least that it has been given below that
+  Mutex mutex_;
+  uint64_t largest_ AHEAD_GUARDED_BY(mutex_) = 0;  // size that the kernel may have
+  uint64_t cut_to_ AHEAD_GUARDED_BY(mutex_) =
+      UINT64_MAX;  // the least that it has been given below that
 };
 
 }  // namespace ahead::client::mount

@@ -25,7 +25,7 @@ SeenPages::Page SeenPages::page_of(std::string_view bytes, Version version) {
 }
 
 void SeenPages::begin(Version version) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!others_) others_ = version;
 }
 
@@ -36,7 +36,7 @@ void SeenPages::remember(uint64_t number, const Page& page) {
 
 void SeenPages::note_filled(uint64_t offset, size_t size, std::string_view bytes, Version version,
                             uint64_t with_write) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (size_t at = 0; at < size; at += kPage) {
     Page page = page_of(page_in(bytes, at), version);
     page.last_write = with_write;
@@ -46,7 +46,7 @@ void SeenPages::note_filled(uint64_t offset, size_t size, std::string_view bytes
 
 void SeenPages::note_saved(uint64_t offset, std::string_view bytes, bool is_paged, Version version,
                            uint64_t write) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (pages_.empty() && !is_locked_in_part) return;
   const uint64_t end = offset + bytes.size();
   for (uint64_t at = offset / kPage * kPage; at < end; at += kPage) {
@@ -65,14 +65,14 @@ void SeenPages::note_saved(uint64_t offset, std::string_view bytes, bool is_page
 }
 
 void SeenPages::forget_bytes(uint64_t from, uint64_t to) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (auto& [number, page] : pages_) {
     if (number * kPage < to && number * kPage + page.length.value_or(0) > from) page.length.reset();
   }
 }
 
 void SeenPages::note_own_changes(size_t count, Version version) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (version <= own_to_) return;
   if (own_to_ != version - count) own_from_ = version - count;
   own_to_ = version;
@@ -85,7 +85,7 @@ Version SeenPages::seen_by(uint64_t number) const {
 }
 
 Version SeenPages::seen_by(uint64_t offset, size_t size) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Version least = UINT64_MAX;
   for (size_t at = 0; at < size; at += kPage)
     least = std::min(least, seen_by((offset + at) / kPage));
@@ -93,7 +93,7 @@ Version SeenPages::seen_by(uint64_t offset, size_t size) {
 }
 
 bool SeenPages::have_seen(uint64_t offset, size_t size, std::string_view saved, Version version) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (size_t at = 0; at < size; at += kPage) {
     if (seen_by((offset + at) / kPage) >= version) continue;
     const auto known = pages_.find((offset + at) / kPage);

@@ -8,11 +8,11 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 #include <optional>
 #include <string_view>
 #include <unordered_map>
 
+#include "base/mutex.h"
 #include "fs/inode.h"
 
 namespace ahead::client::mount {
@@ -53,13 +53,16 @@ class SeenPages {
   };
 
   static Page page_of(std::string_view bytes, Version version);
-  void remember(uint64_t number, const Page& page);
-  Version seen_by(uint64_t number) const;
+  void remember(uint64_t number, const Page& page) AHEAD_REQUIRES(mutex_);
+  Version seen_by(uint64_t number) const AHEAD_REQUIRES(mutex_);
 
-  std::mutex mutex_;
-  std::unordered_map<uint64_t, Page> pages_;
-  std::optional<Version> others_;      // the least version of the pages that are not among those
-  Version own_from_ = 0, own_to_ = 0;  // only this mount has changed the file in between
+  Mutex mutex_;
+  std::unordered_map<uint64_t, Page> pages_ AHEAD_GUARDED_BY(mutex_);
+  std::optional<Version> others_
+      AHEAD_GUARDED_BY(mutex_);  // the least version of the pages that are not among those
+  Version own_from_ AHEAD_GUARDED_BY(mutex_) = 0,
+                    own_to_ AHEAD_GUARDED_BY(mutex_) =
+                        0;  // only this mount has changed the file in between
 };
 
 }  // namespace ahead::client::mount

@@ -14,8 +14,8 @@
 #include <sys/types.h>
 
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "fs/inode.h"
 
 namespace ahead::client::mount {
@@ -42,10 +42,11 @@ class SizeFloor {
   bool is_beyond_all(HandleId through, uint64_t offset);
 
  private:
-  std::mutex mutex_;
-  bool is_known_ = false;  // nothing from before the file was opened can still lower it
-  uint64_t least_ = UINT64_MAX, most_ = 0;
-  std::map<HandleId, uint64_t> at_opens_;
+  Mutex mutex_;
+  bool is_known_ AHEAD_GUARDED_BY(mutex_) =
+      false;  // nothing from before the file was opened can still lower it
+  uint64_t least_ AHEAD_GUARDED_BY(mutex_) = UINT64_MAX, most_ AHEAD_GUARDED_BY(mutex_) = 0;
+  std::map<HandleId, uint64_t> at_opens_ AHEAD_GUARDED_BY(mutex_);
 };
 
 // The sizes in replies to SETATTR whose callers may not have woken up yet. Their files need not be
@@ -61,9 +62,9 @@ class PendingSizes {
     uint64_t size;
   };
 
-  std::mutex mutex_;
-  std::map<pid_t, Reply> latest_;
-  size_t left_by_sweep_ = 0;
+  Mutex mutex_;
+  std::map<pid_t, Reply> latest_ AHEAD_GUARDED_BY(mutex_);
+  size_t left_by_sweep_ AHEAD_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace ahead::client::mount

@@ -44,7 +44,7 @@ void take_cached_bytes(fuse_req_t request, void* cookie, fuse_ino_t, off_t, fuse
 
 StalePages::Fill::Fill(StalePages& file, ByteRange range, pid_t reader)
     : file_(file), range_(range), reader_(reader) {
-  const std::lock_guard lock(file_.mutex_);
+  const MutexLock lock(file_.mutex_);
   serial_ = ++file_.last_fill_;
   file_.fills_.push_back(this);
   // The kernel reads only pages that it lacks.
@@ -54,7 +54,7 @@ StalePages::Fill::Fill(StalePages& file, ByteRange range, pid_t reader)
 }
 
 StalePages::Fill::~Fill() {
-  const std::lock_guard lock(file_.mutex_);
+  const MutexLock lock(file_.mutex_);
   file_.fills_.remove(this);
   constexpr size_t kMostRanges = 64;
   std::vector<ByteRange>& filled = file_.filled_;
@@ -77,18 +77,18 @@ StalePages::Fill::~Fill() {
 
 StalePages::Guard::Guard(StalePages& file, uint64_t offset, std::string_view bytes)
     : file_(file), offset_(offset), bytes_(bytes), may_lack_(bytes.size(), true) {
-  const std::lock_guard lock(file_.mutex_);
+  const MutexLock lock(file_.mutex_);
   for (Guard* earlier : file_.guards_) earlier->trust({offset_, offset_ + bytes_.size()});
   file_.guards_.push_back(this);
 }
 
 StalePages::Guard::~Guard() {
-  const std::lock_guard lock(file_.mutex_);
+  const MutexLock lock(file_.mutex_);
   file_.guards_.remove(this);
 }
 
 void StalePages::Guard::note_taken() {
-  const std::lock_guard lock(file_.mutex_);
+  const MutexLock lock(file_.mutex_);
   is_taken_ = true;
 }
 
@@ -120,7 +120,7 @@ StalePages::Guard::Finding StalePages::Guard::compare(fuse_session* session, fus
   for (uint64_t at = offset_; at < end;) {
     const std::optional<std::string> cached = cached_bytes(session, node, at, end - at);
     if (!cached) break;
-    const std::lock_guard lock(file_.mutex_);
+    const MutexLock lock(file_.mutex_);
     if (cached->empty()) {
       const ByteRange page{at, at - at % kPage + kPage};
       const bool was_read = std::ranges::any_of(fills, std::bind_front(overlap, page));
@@ -149,7 +149,7 @@ bool StalePages::Guard::sees_earlier_stale_page(fuse_session* session, fuse_ino_
     const std::optional<std::string> cached = cached_bytes(session, node, at, last_page() - at);
     if (!cached) break;
     if (cached->empty()) at += kPage - at % kPage;
-    const std::lock_guard lock(file_.mutex_);
+    const MutexLock lock(file_.mutex_);
     for (const char byte : *cached) {
       if (may_lack_[at - offset_] && byte != bytes_[at - offset_]) return true;
       at++;
@@ -160,8 +160,8 @@ bool StalePages::Guard::sees_earlier_stale_page(fuse_session* session, fuse_ino_
 
 // A fill that begins from now on has the write.
 std::vector<ByteRange> StalePages::take_fills(ByteRange range, std::vector<pid_t>& readers) {
-  std::unique_lock lock(mutex_);
-  answered_.wait(lock, [&, last = last_fill_] {
+  MutexLock lock(mutex_);
+  answered_.wait(lock, [&, last = last_fill_]() AHEAD_REQUIRES(mutex_) {
     return std::ranges::none_of(fills_, [&](const Fill* fill) {
       return fill->serial_ <= last && overlap(fill->range_, range);
     });
@@ -174,7 +174,7 @@ std::vector<ByteRange> StalePages::take_fills(ByteRange range, std::vector<pid_t
 }
 
 void StalePages::mend(uint64_t offset, std::string& pages) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Guard* write : guards_) {
     const uint64_t end = std::min(offset + pages.size(), write->offset_ + write->bytes_.size());
     for (uint64_t at = std::max(offset, write->offset_); at < end; at++) {

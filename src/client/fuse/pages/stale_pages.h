@@ -15,11 +15,11 @@
 #include <condition_variable>
 #include <deque>
 #include <list>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "fs/blocks.h"
 
 namespace ahead::client::mount {
@@ -90,13 +90,14 @@ class StalePages {
  private:
   std::vector<ByteRange> take_fills(ByteRange range, std::vector<pid_t>& readers);
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable answered_;
-  std::list<const Fill*> fills_;
-  uint64_t last_fill_ = 0;
-  std::vector<ByteRange> filled_;  // covers the fills that have ended since the last write
+  std::list<const Fill*> fills_ AHEAD_GUARDED_BY(mutex_);
+  uint64_t last_fill_ AHEAD_GUARDED_BY(mutex_) = 0;
+  std::vector<ByteRange> filled_
+      AHEAD_GUARDED_BY(mutex_);  // covers the fills that have ended since the last write
   std::deque<std::pair<pid_t, ByteRange>> readers_;  // of the same, the latest last
-  std::list<Guard*> guards_;
+  std::list<Guard*> guards_ AHEAD_GUARDED_BY(mutex_);
 };
 
 void add_page_operations(fuse_lowlevel_ops& operations);

@@ -7,7 +7,7 @@ AdvisoryLocks::AdvisoryLocks(const std::string& index_path)
 
 Result<std::unique_ptr<AdvisoryLocks::Held>> AdvisoryLocks::add(Ino ino) {
   AHEAD_TRY(index_);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const struct flock range = lock_for(AdvisoryLock::open_on_mount, ino, F_RDLCK);
   if (!counts_.contains(ino) && ::fcntl(index_->get(), F_OFD_SETLK, &range) < 0)
     return system_error("cannot take an advisory lock on a file");
@@ -16,7 +16,7 @@ Result<std::unique_ptr<AdvisoryLocks::Held>> AdvisoryLocks::add(Ino ino) {
 }
 
 void AdvisoryLocks::remove(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (--counts_[ino] > 0) return;
   counts_.erase(ino);
   const struct flock range = lock_for(AdvisoryLock::open_on_mount, ino, F_UNLCK);

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <mutex>
 #include <string>
 #include <unordered_map>
 
 #include <memory>
 #include "base/fd.h"
+#include "base/mutex.h"
 #include "fs/advisory_locks.h"
 
 namespace ahead::client::mount {
@@ -33,8 +33,8 @@ class AdvisoryLocks {
   void remove(Ino ino);
 
   Result<Fd> index_;
-  std::mutex mutex_;
-  std::unordered_map<Ino, uint32_t> counts_;
+  Mutex mutex_;
+  std::unordered_map<Ino, uint32_t> counts_ AHEAD_GUARDED_BY(mutex_);
 };
 
 }  // namespace ahead::client::mount

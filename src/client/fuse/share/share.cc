@@ -93,13 +93,13 @@ Status Share::await_earlier_writes(Ino file) {
 }
 
 Share::QuotaNews Share::quota_news(Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = quota_news_.find(volume_of(ino));
   return found == quota_news_.end() ? QuotaNews{} : found->second;
 }
 
 void Share::note_quota(Ino ino, const Verdict& verdict) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   quota_news_[volume_of(ino)] = {verdict.room.has_value(), Clock::now()};
 }
 
@@ -182,7 +182,7 @@ Status Share::change_access(const Mutation& mutation, const std::function<Status
 }
 
 Result<Stream> Share::take_stream() {
-  if (const std::lock_guard lock(mutex_); !idle_streams_.empty()) {
+  if (const MutexLock lock(mutex_); !idle_streams_.empty()) {
     const Stream stream = idle_streams_.back();
     idle_streams_.pop_back();
     return stream;
@@ -202,7 +202,7 @@ void Share::give_back_after(Stream stream, StepWriter unlocking) {
 }
 
 void Share::give_back(Stream stream) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   idle_streams_.push_back(stream);
 }
 

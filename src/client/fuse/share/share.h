@@ -4,11 +4,11 @@
 #include <functional>
 #include <future>
 #include <map>
-#include <mutex>
 #include <set>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "client/daemon/client.h"
 #include "fs/volume.h"
 #include "wire/protocol/steps.h"
@@ -119,9 +119,9 @@ class Share {
   Client& client_;
   const CacheView cache_;
   const Identity& user_;
-  std::mutex mutex_;
-  std::vector<Stream> idle_streams_;
-  std::map<VolumeId, QuotaNews> quota_news_;
+  Mutex mutex_;
+  std::vector<Stream> idle_streams_ AHEAD_GUARDED_BY(mutex_);
+  std::map<VolumeId, QuotaNews> quota_news_ AHEAD_GUARDED_BY(mutex_);
 };
 
 }  // namespace ahead::client::mount

@@ -263,7 +263,7 @@ Status FolderLocks::note_open(Request& request, const std::shared_ptr<Handle>& h
 Status FolderLocks::make_lockable(Request& request, const std::shared_ptr<Handle>& handle) {
   const Ino ino = handle->inode->ino();
   if (in_snapshot(ino)) return {};
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto [volume, is_first] = folders_.try_emplace(volume_of(ino));
   std::shared_ptr<Folder>& place = volume->second[ino];
   if (!place) place = std::make_shared<Folder>(ino, machine_);
@@ -290,7 +290,7 @@ Status FolderLocks::make_lockable(Request& request, const std::shared_ptr<Handle
 }
 
 void FolderLocks::note_close(const Handle& handle) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto closed = openings_.extract(&handle);
   if (!closed) return;
   lock.unlock();
@@ -300,21 +300,21 @@ void FolderLocks::note_close(const Handle& handle) {
 
 void FolderLocks::give_up_unused_claims() {
   std::set<std::shared_ptr<Folder>> open;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (const auto& [handle, folder] : openings_) open.insert(folder);
   lock.unlock();
   for (const auto& folder : open) folder->end();
 }
 
 void FolderLocks::let_go(Folder& folder, Ino ino) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (--folder.users == 0) folders_.at(volume_of(ino)).erase(ino);
 }
 
 // The kernel tells of no lock and no unlock, and the servers of no waiter unless they are asked.
 void FolderLocks::follow(VolumeId volume) {
   for (; !life_->has_ended; std::this_thread::sleep_for(kBetweenRounds)) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (folders_.at(volume).empty()) return void(folders_.erase(volume));
     std::multimap<Clock::time_point, std::shared_ptr<Folder>> due;
     const Clock::time_point now = Clock::now();

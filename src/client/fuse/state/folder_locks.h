@@ -16,9 +16,9 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <shared_mutex>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "fs/volume.h"
 
@@ -60,9 +60,9 @@ class FolderLocks {
 
   const uint64_t machine_;
   const std::shared_ptr<Life> life_ = std::make_shared<Life>();
-  std::mutex mutex_;
-  std::map<VolumeId, std::map<Ino, std::shared_ptr<Folder>>> folders_;
-  std::map<const Handle*, std::shared_ptr<Folder>> openings_;
+  Mutex mutex_;
+  std::map<VolumeId, std::map<Ino, std::shared_ptr<Folder>>> folders_ AHEAD_GUARDED_BY(mutex_);
+  std::map<const Handle*, std::shared_ptr<Folder>> openings_ AHEAD_GUARDED_BY(mutex_);
 };
 
 }  // namespace ahead::client::mount

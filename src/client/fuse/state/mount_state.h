@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 #include "client/fuse/caller/narrow_numbers.h"
 #include "client/fuse/inode/handles.h"
 #include "client/fuse/inode/open_names.h"
@@ -40,9 +41,10 @@ class Interrupts {
 
   // libfuse holds a request's lock while it calls add(), and the watcher takes that lock to answer.
   // So it answers under the first of these alone, which only keeps the requests from ending.
-  std::mutex looking_, mutex_;
+  std::mutex looking_;
+  Mutex mutex_;
   std::condition_variable_any added_;
-  std::set<Request*> requests_;
+  std::set<Request*> requests_ AHEAD_GUARDED_BY(mutex_);
   std::jthread watcher_;
 };
 

@@ -32,19 +32,20 @@ Ino place_of_rename(MountState& mount, pid_t thread) {
 Interrupts::Interrupts() : watcher_([this](std::stop_token stop) { watch(stop); }) {}
 
 void Interrupts::add(Request& request) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   requests_.insert(&request);
   added_.notify_one();
 }
 
 void Interrupts::remove(Request& request) {
-  const std::lock_guard looking(looking_), lock(mutex_);
+  const std::lock_guard looking(looking_);
+  const MutexLock lock(mutex_);
   requests_.erase(&request);
 }
 
 void Interrupts::watch(std::stop_token stop) {
-  std::unique_lock lock(mutex_);
-  while (added_.wait(lock, stop, [this] { return !requests_.empty(); })) {
+  MutexLock lock(mutex_);
+  while (added_.wait(lock, stop, [this]() AHEAD_REQUIRES(mutex_) { return !requests_.empty(); })) {
     added_.wait_for(lock, stop, 50ms, [] { return false; });
     lock.unlock();
     const std::lock_guard looking(looking_);
@@ -101,7 +102,7 @@ Walk& Request::walk() {
 }
 
 Status Request::set_interruptible(Interruptible interruptible) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (interruptible_ == Interruptible::too_late) return Error{EINTR};
   interruptible_ = interruptible;
   return {};
@@ -172,7 +173,7 @@ Result<Verdict> Request::deliver(Ino ino, const SendChange& send) {
     AHEAD_TRY(set_interruptible(Interruptible::no));
     const Deadline deadline = mount.share.deadline(ino, life);
     const Clock::time_point sent = Clock::now();
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     may_be_changing_until_ = deadline.passed_by;
     interruptible_ = Interruptible::when_cut_off;
     lock.unlock();
@@ -194,7 +195,7 @@ Status Request::change(std::vector<Mutation> mutations) {
 void Request::note_unsaved(std::optional<HandleId> id) {
   std::shared_ptr<Handle> handle;  // the former must not end under the lock
   if (const auto found = id ? mount.handles.find(uint64_t(*id)) : Error{EBADF}) handle = *found;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   unsaved_.swap(handle);
   jobs_waiting_.reset();
 }
@@ -221,7 +222,7 @@ bool Request::try_to_abandon() {
   const bool is_in_the_way = holds_up_other_moves();
   const bool is_to_be_repeated = holds_up_nfs_server();
   const bool keeps_the_dead = holds_up_killed_writer();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const Interruptible now = interruptible_;
   // Writes that their own volume is taking are not left behind. Others may wait for any volume.
   const bool is_cut_off =

@@ -1,6 +1,7 @@
 // One FUSE request, which is answered exactly once: by its handler, or early if it is interrupted.
 #pragma once
 
+#include "base/mutex.h"
 #include "client/fuse/state/mount_state.h"
 
 namespace ahead::client::mount {
@@ -73,12 +74,12 @@ class Request final : public PendingCall {
   bool holds_up_killed_writer();
 
   std::atomic<fuse_req_t> unanswered_;
-  std::mutex mutex_;  // for the next five
-  Interruptible interruptible_;
-  Clock::time_point may_be_changing_until_;
-  std::shared_ptr<Handle> unsaved_;
-  std::optional<uint64_t> unsaved_batches_;
-  std::shared_ptr<void> jobs_waiting_;
+  Mutex mutex_;
+  Interruptible interruptible_ AHEAD_GUARDED_BY(mutex_);
+  Clock::time_point may_be_changing_until_ AHEAD_GUARDED_BY(mutex_);
+  std::shared_ptr<Handle> unsaved_ AHEAD_GUARDED_BY(mutex_);
+  std::optional<uint64_t> unsaved_batches_ AHEAD_GUARDED_BY(mutex_);
+  std::shared_ptr<void> jobs_waiting_ AHEAD_GUARDED_BY(mutex_);
   std::atomic<bool> interrupted_ = false;
   std::atomic<bool> is_repeatable_ = false;
   std::atomic<Ino> moves_in_ = Ino::none;

@@ -65,8 +65,9 @@ bool is_open_to_admitted_user(MountState& mount, Ino file) {
 
 void RevokedUsers::begin(MountState& first) {
   sweeper_ = std::jthread([this, &first](const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    while (woken_.wait(lock, stop, [this] { return std::exchange(is_due_, false); })) {
+    MutexLock lock(mutex_);
+    while (woken_.wait(lock, stop,
+                       [this]() AHEAD_REQUIRES(mutex_) { return std::exchange(is_due_, false); })) {
       lock.unlock();
       sweep(first);
       lock.lock();
@@ -77,7 +78,7 @@ void RevokedUsers::begin(MountState& first) {
 void RevokedUsers::end() { sweeper_ = {}; }
 
 void RevokedUsers::wake() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_due_ = true;
   woken_.notify_all();
 }
@@ -99,7 +100,7 @@ Status RevokedUsers::admit_listener(Request& request, mode_t type) {
   const bool is_channel = S_ISFIFO(type) || S_ISSOCK(type);
   if (call && !call->watches && (!is_channel || call->only_looks())) return {};
   // Under the lock, a sweep either finds this thread or has been preceded by the revocation.
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (request.mount.is_revoked()) return Error{EIO};
   Listeners& listeners = listeners_[&request.mount];
   listeners.latest_calls[request.thread] = {call, call || is_channel};
@@ -112,7 +113,7 @@ Status RevokedUsers::admit_listener(Request& request, mode_t type) {
 void RevokedUsers::end_listeners(MountState& user) {
   // Root can see all that happens on the host anyway, and systemd watches directories.
   if (user.local_uid == 0) return;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const bool has_listened = listeners_.contains(&user);
   const Listeners listeners = has_listened ? std::exchange(listeners_[&user], {}) : Listeners();
   lock.unlock();
@@ -132,7 +133,7 @@ void RevokedUsers::end_listeners(MountState& user) {
 
 void RevokedUsers::sweep(MountState& first) {
   sweep_now(first);
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::set<Ino> files(tainted_.begin(), tainted_.end());
   lock.unlock();
   for (const Ino file : files) drop_stores(first, file);
@@ -150,7 +151,7 @@ void RevokedUsers::end_holders(MountState& user, Ino file) {
   last_kill_ = Clock::now();
   // Until the handles are disowned, admit_pages() finds them by itself.
   if (std::ranges::any_of(handles, can_store)) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     tainted_.insert(file);
   }
   for (const auto& handle : handles) handle->is_disowned = true;
@@ -169,7 +170,7 @@ bool RevokedUsers::await_last_close(MountState& user, Ino file, bool only_if_wri
 // The kernel sends the dirty pages, which are refused, and forgets all.
 void RevokedUsers::drop_stores(MountState& first, Ino file) {
   const std::lock_guard dropping(dropping_);
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const size_t taints = tainted_.count(file);
   lock.unlock();
   if (taints == 0) return;
@@ -194,7 +195,7 @@ void RevokedUsers::admit_opener(MountState& mount, Ino file) {
   for (MountState* user : mount.all_users()) {
     if (user->is_revoked()) end_holders(*user, file);
   }
-  if (const std::lock_guard lock(mutex_); !tainted_.contains(file)) return;
+  if (const MutexLock lock(mutex_); !tainted_.contains(file)) return;
   drop_stores(mount, file);
 }
 
@@ -237,7 +238,7 @@ Status RevokedUsers::admit_pages(MountState& mount, Ino file) {
       if (user->is_revoked() && is_open_to_admitted_user(mount, file)) end_holders(*user, file);
     }
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return tainted_.contains(file) ? Error{EIO} : Status();
 }
 

@@ -15,6 +15,7 @@
 #include <set>
 #include <thread>
 
+#include "base/mutex.h"
 #include "client/fuse/state/request.h"
 
 namespace ahead::client::mount {
@@ -61,11 +62,12 @@ class RevokedUsers {
   void drop_stores(MountState& first, Ino file);
   void sweep(MountState& first);
 
-  std::mutex sweeping_, dropping_, mutex_;
+  std::mutex sweeping_, dropping_;
+  Mutex mutex_;
   std::condition_variable_any woken_;
-  bool is_due_ = false;
-  std::multiset<Ino> tainted_;
-  std::map<const MountState*, Listeners> listeners_;
+  bool is_due_ AHEAD_GUARDED_BY(mutex_) = false;
+  std::multiset<Ino> tainted_ AHEAD_GUARDED_BY(mutex_);
+  std::map<const MountState*, Listeners> listeners_ AHEAD_GUARDED_BY(mutex_);
   std::atomic<Clock::time_point> last_kill_;
   std::jthread sweeper_;
 };

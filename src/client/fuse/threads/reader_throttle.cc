@@ -27,7 +27,7 @@ ssize_t ReaderThrottle::read_request(int device, void* buffer, size_t size) {
 }
 
 void ReaderThrottle::await_turn(int device) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (reading_ >= kMostReading) {
     lock.unlock();
     const bool wanted = has_request(device);
@@ -43,7 +43,7 @@ void ReaderThrottle::await_turn(int device) {
 }
 
 void ReaderThrottle::leave() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (--reading_ > 0 || resting_ == 0) return;
   resting_--;
   reading_++;

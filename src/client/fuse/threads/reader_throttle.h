@@ -7,7 +7,7 @@
 #include <semaphore.h>
 #include <sys/types.h>
 
-#include <mutex>
+#include "base/mutex.h"
 
 namespace ahead::client::mount {
 
@@ -23,9 +23,9 @@ class ReaderThrottle {
   void await_turn(int device);
   void leave();
 
-  std::mutex mutex_;
-  int reading_ = 0;  // or called to; never 0 while any rests
-  int resting_ = 0;
+  Mutex mutex_;
+  int reading_ AHEAD_GUARDED_BY(mutex_) = 0;  // or called to; never 0 while any rests
+  int resting_ AHEAD_GUARDED_BY(mutex_) = 0;
   sem_t called_;
 };
 

@@ -82,7 +82,7 @@ void SlowCalls::add(Sums& sums, const RequestQueue::Entry& request, const std::s
 
 void SlowCalls::note_end(const RequestQueue::Entry& request) {
   const std::string program = program_of(request.thread);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   add(ended_, request, program);
 }
 
@@ -103,7 +103,7 @@ std::vector<UnplacedWait> SlowCalls::report(uid_t user,
   for (const RequestQueue::Entry& request : waiting)
     add(unended, request, program_of(request.thread));
   show(unended, false);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   show(ended_, true);
   return shown;
 }

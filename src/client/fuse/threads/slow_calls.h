@@ -3,10 +3,10 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <span>
 #include <tuple>
 
+#include "base/mutex.h"
 #include "client/fuse/threads/request_queue.h"
 #include "client/mount_state/mount_waits.h"
 
@@ -32,8 +32,8 @@ class SlowCalls {
 
   static void add(Sums& sums, const RequestQueue::Entry& request, const std::string& program);
 
-  std::mutex mutex_;
-  Sums ended_;
+  Mutex mutex_;
+  Sums ended_ AHEAD_GUARDED_BY(mutex_);
 };
 
 }  // namespace ahead::client::mount

@@ -35,53 +35,54 @@ bool may_give_eintr(const RequestQueue::Entry& queued) {
 }  // namespace
 
 void Workers::run() {
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!is_stopped_ && !(is_stopping_ && threads_.size() == idle_)) {
-    if (idle_ == 0) start_thread(lock, nullptr);
-    start_queued(lock);
-    release_interrupted(lock);
+    if (idle_ == 0) start_thread(nullptr);
+    start_queued();
+    release_interrupted();
     for (std::thread& ended : std::exchange(ended_threads_, {})) ended.join();
     // The kernel reports only a caller's first signal, so the later ones have to be looked for.
     changed_.wait_for(lock, queue_.is_empty() && idle_ > 0 && !is_stopping_ ? 1000ms : 50ms);
   }
   is_stopped_ = true;
   for (std::thread& thread : threads_) pthread_cancel(thread.native_handle());
+  std::list<std::thread> all = std::exchange(threads_, {});
+  all.splice(all.end(), ended_threads_);
   lock.unlock();
-  threads_.splice(threads_.end(), ended_threads_);
-  for (std::thread& thread : threads_) thread.join();
+  for (std::thread& thread : all) thread.join();
 }
 
 // The daemon's own requests change nothing: see echoes.h.
-bool Workers::is_changing(const Lock&) const {
-  return std::ranges::any_of(queue_.entries(), [this](const auto& one) {
+bool Workers::is_changing() const {
+  return std::ranges::any_of(queue_.entries(), [this](const auto& one) AHEAD_REQUIRES(mutex_) {
     const Entry& entry = one.second;
     return entry.effect == Effect::change && !entry.is_answered && !queue_.is_own(entry.thread);
   });
 }
 
 bool Workers::finish_changes(Clock::time_point deadline) {
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   refuses_changes_ = true;
-  while (is_changing(lock) && Clock::now() < deadline) changed_.wait_for(lock, 2ms);
-  return !is_changing(lock);
+  while (is_changing() && Clock::now() < deadline) changed_.wait_for(lock, 2ms);
+  return !is_changing();
 }
 
 void Workers::stop() {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   is_stopping_ = true;
   changed_.notify_all();
 }
 
 void Workers::note_unmount() {
   fuse_session_exit(session_);
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   is_stopped_ = true;
   changed_.notify_all();
 }
 
 std::vector<UnplacedWait> Workers::waits_of(uid_t user) {
   std::vector<Entry> waiting;
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (const auto& [id, entry] : queue_.entries()) {
     if (entry.lane.user != user || entry.is_answered || !SlowCalls::is_slow(entry)) continue;
     waiting.emplace_back(entry).bytes = {};
@@ -94,7 +95,7 @@ std::vector<UnplacedWait> Workers::waits_of(uid_t user) {
 void Workers::note_answer(fuse_out_header& answer) {
   if (!current.entry || current.entry->id != answer.unique) return;
   if (SlowCalls::is_slow(*current.entry)) current.workers->slow_calls_.note_end(*current.entry);
-  const Lock lock(current.workers->mutex_);
+  const MutexLock lock(current.workers->mutex_);
   current.entry->is_answered = true;
   if (current.workers->refuses_changes_ && current.entry->effect == Effect::none &&
       answer.error == -EIO)
@@ -102,7 +103,7 @@ void Workers::note_answer(fuse_out_header& answer) {
 }
 
 bool Workers::is_wanted_elsewhere() {
-  const Lock lock(current.workers->mutex_);
+  const MutexLock lock(current.workers->mutex_);
   const RequestQueue::Lane& lane = current.entry->lane;
   return lane.kind == Kind::lock_wait && current.workers->queue_.has_queued(lane.user, lane.kind);
 }
@@ -111,7 +112,7 @@ void Workers::put_back() { current.is_put_back = true; }
 
 bool Workers::has_overtaken_release(const std::function<bool(uint64_t)>& matters) {
   if (!current.entry) return false;
-  const Lock lock(current.workers->mutex_);
+  const MutexLock lock(current.workers->mutex_);
   for (const auto& [id, entry] : current.workers->queue_.entries()) {
     if (entry.opcode == FUSE_RELEASE && id < current.entry->id && entry.is_running &&
         !entry.is_answered && matters(entry.node))
@@ -120,7 +121,7 @@ bool Workers::has_overtaken_release(const std::function<bool(uint64_t)>& matters
   return false;
 }
 
-bool Workers::start_thread(const Lock&, Entry* first) {
+bool Workers::start_thread(Entry* first) {
   if (is_stopped_) return false;
   const auto thread = threads_.emplace(threads_.end());
   try {
@@ -133,9 +134,9 @@ bool Workers::start_thread(const Lock&, Entry* first) {
   return true;
 }
 
-void Workers::start_queued(const Lock& lock) {
+void Workers::start_queued() {
   while (Entry* const next = queue_.start_next()) {
-    if (!start_thread(lock, next)) return queue_.put_back(*next, next->bytes);
+    if (!start_thread(next)) return queue_.put_back(*next, next->bytes);
   }
 }
 
@@ -147,7 +148,7 @@ void Workers::work(Thread self, Entry* next) {
   for (bool is_idle = !next;; is_idle = false) {
     while (next) next = serve(*next, next->bytes.empty() ? message : message_in(next->bytes));
     if (!is_idle) {
-      const Lock lock(mutex_);
+      const MutexLock lock(mutex_);
       if (is_stopped_) return;
       if (idle_ >= kIdleMountThreads) {
         ended_threads_.splice(ended_threads_.end(), threads_, self);
@@ -170,7 +171,7 @@ Workers::Entry* Workers::admit(const fuse_buf& message) {
   const auto* const header = static_cast<const fuse_in_header*>(message.mem);
   const uint32_t opcode = header->opcode;
   if (opcode == FUSE_INTERRUPT) {
-    const Lock lock(mutex_);
+    const MutexLock lock(mutex_);
     Entry* const entry =
         queue_.find(reinterpret_cast<const fuse_interrupt_in*>(header + 1)->unique);
     if (entry) entry->interrupt.assign(bytes.data(), bytes.size());
@@ -183,7 +184,7 @@ Workers::Entry* Workers::admit(const fuse_buf& message) {
     fuse_session_process_buf(session_, &message);
     return nullptr;
   }
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (is_stopping_ || (refuses_changes_ && RequestQueue::effect_of(bytes) == Effect::change &&
                        !queue_.is_own(static_cast<pid_t>(header->pid))))
     return fail_(header->unique, ENOTCONN), nullptr;
@@ -193,13 +194,13 @@ Workers::Entry* Workers::admit(const fuse_buf& message) {
     if (was_empty) changed_.notify_all();
     return nullptr;
   }
-  if (--idle_ == 0 && !start_thread(lock, nullptr)) changed_.notify_all();
+  if (--idle_ == 0 && !start_thread(nullptr)) changed_.notify_all();
   return &entry;
 }
 
 Workers::Entry* Workers::serve(Entry& entry, const fuse_buf& message) {
   if (!entry.bytes.empty()) {
-    Lock lock(mutex_);
+    MutexLock lock(mutex_);
     std::string interrupt = entry.interrupt;
     lock.unlock();
     // libfuse keeps it for the request that comes next, or else has the kernel send it again.
@@ -209,7 +210,7 @@ Workers::Entry* Workers::serve(Entry& entry, const fuse_buf& message) {
   current = {this, &entry};
   fuse_session_process_buf(session_, &message);
   current.entry = nullptr;
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (current.is_put_back) {
     queue_.put_back(entry, {static_cast<const char*>(message.mem), message.size});
   } else {
@@ -217,11 +218,11 @@ Workers::Entry* Workers::serve(Entry& entry, const fuse_buf& message) {
   }
   if (is_stopped_) return nullptr;
   Entry* const next = queue_.start_next();
-  if (next) start_queued(lock);
+  if (next) start_queued();
   return next;
 }
 
-void Workers::release_interrupted(const Lock&) {
+void Workers::release_interrupted() {
   queue_.withdraw_interrupted([this](const Entry& queued) {
     if (!may_give_eintr(queued)) return false;
     fail_(queued.id, EINTR);

@@ -7,9 +7,9 @@
 
 #include <condition_variable>
 #include <list>
-#include <mutex>
 #include <thread>
 
+#include "base/mutex.h"
 #include "client/fuse/threads/request_queue.h"
 #include "client/fuse/threads/slow_calls.h"
 
@@ -49,30 +49,31 @@ class Workers {
 
  private:
   using Entry = RequestQueue::Entry;
-  using Lock = std::unique_lock<std::mutex>;
   using Thread = std::list<std::thread>::iterator;
 
   // With no request, it begins by reading one. False if the system allows no more threads.
-  bool start_thread(const Lock& lock, Entry* first);
-  void start_queued(const Lock& lock);
+  bool start_thread(Entry* first) AHEAD_REQUIRES(mutex_);
+  void start_queued() AHEAD_REQUIRES(mutex_);
   void work(Thread self, Entry* next);
   // Null if that request has been queued or dealt with.
   Entry* admit(const fuse_buf& message);
   // Returns the next for this thread, if one was queued.
   Entry* serve(Entry& entry, const fuse_buf& message);
-  void release_interrupted(const Lock& lock);
+  void release_interrupted() AHEAD_REQUIRES(mutex_);
   void note_unmount();
-  bool is_changing(const Lock& lock) const;
+  bool is_changing() const AHEAD_REQUIRES(mutex_);
 
   fuse_session* const session_;
   const std::function<void(uint64_t, int)> fail_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable changed_;
-  RequestQueue queue_;
+  RequestQueue queue_ AHEAD_GUARDED_BY(mutex_);
   SlowCalls slow_calls_;
-  std::list<std::thread> threads_, ended_threads_;
-  size_t idle_ = 0;  // threads that read, or wait their turn to
-  bool refuses_changes_ = false, is_stopping_ = false, is_stopped_ = false;
+  std::list<std::thread> threads_ AHEAD_GUARDED_BY(mutex_), ended_threads_ AHEAD_GUARDED_BY(mutex_);
+  size_t idle_ AHEAD_GUARDED_BY(mutex_) = 0;  // threads that read, or wait their turn to
+  bool refuses_changes_ AHEAD_GUARDED_BY(mutex_) = false,
+                        is_stopping_ AHEAD_GUARDED_BY(mutex_) = false,
+                        is_stopped_ AHEAD_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace ahead::client::mount

@@ -57,11 +57,11 @@ std::shared_ptr<PageKeeper::Grip> PageKeeper::grip(Ino file) {
     if (ended->listed && !MountTraits::is_exported && !self_access_.has_ended())
       untold_losses_.end_stores(file);
     delete ended;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (const auto kept = grips_.find(file); kept != grips_.end() && kept->second.expired())
       grips_.erase(kept);
   };
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   std::shared_ptr<Grip> grip = grips_[file].lock();
   if (grip) return grip;
   grips_[file] = grip = {new Grip{self_access_.open_later(file, kOpenFlag, true)}, let_go};
@@ -72,7 +72,7 @@ std::shared_ptr<PageKeeper::Grip> PageKeeper::grip(Ino file) {
 }
 
 std::shared_ptr<PageKeeper::Grip> PageKeeper::find(Ino file) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = grips_.find(file);
   return found == grips_.end() ? nullptr : found->second.lock();
 }
@@ -92,7 +92,7 @@ void PageKeeper::keep_jobs_to_pages(Ino file) {
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
   grip->are_jobs_kept = true;
-  if (const std::lock_guard all(mutex_); std::exchange(is_writing_back_, true)) return;
+  if (const MutexLock all(mutex_); std::exchange(is_writing_back_, true)) return;
   keep_writing_back();
 }
 
@@ -103,7 +103,7 @@ void PageKeeper::keep_writing_back() {
     constexpr uint64_t kLargestFile = 32 * kMiB;
     const std::shared_lock in_use(self->in_use);
     if (!self->keeper) return;
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const auto all = grips_;
     is_writing_back_ = !all.empty();
     lock.unlock();
@@ -165,13 +165,13 @@ Status PageKeeper::write_back(Ino file, const Result<int>& descriptor) {
 // The kernel has queued copies of the pages, and a marker comes out of that queue after them.
 Status PageKeeper::await_page_writes(Ino file) {
   AHEAD_TRY(barriers_.pass_marker(self_access_));
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   std::vector<uint64_t> requests;
   for (const auto& [request, written] : page_writes_) {
     if (written == file) requests.push_back(request);
   }
   for (const uint64_t request : requests)
-    answered_.wait(lock, [&] { return !page_writes_.contains(request); });
+    answered_.wait(lock, [&]() AHEAD_REQUIRES(mutex_) { return !page_writes_.contains(request); });
   return {};
 }
 
@@ -193,13 +193,13 @@ void PageKeeper::note_request(const fuse_in_header& request) {
     return;
   if (!(reinterpret_cast<const fuse_write_in*>(&request + 1)->write_flags & FUSE_WRITE_CACHE))
     return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   page_writes_[request.unique] = ino_of(request.nodeid);
 }
 
 void PageKeeper::note_reply(uint64_t request) {
   if (barriers_.does_kernel_await_pages()) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (page_writes_.erase(request) > 0) answered_.notify_all();
 }
 

@@ -13,10 +13,10 @@
 #include <condition_variable>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <shared_mutex>
 #include <unordered_map>
 
+#include "base/mutex.h"
 #include "client/daemon/client.h"
 #include "client/fuse/kernel/self_access.h"
 #include "client/fuse/share/advisory_locks.h"
@@ -85,11 +85,12 @@ class PageKeeper {
   UntoldLosses& untold_losses_;
   PageKeeper* reader_ = this;
   std::mutex reading_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable answered_;
-  std::unordered_map<Ino, std::weak_ptr<Grip>> grips_;
-  std::map<uint64_t, Ino> page_writes_;  // that have yet to be answered, by their requests' ids
-  bool is_writing_back_ = false;         // keep_writing_back() is due
+  std::unordered_map<Ino, std::weak_ptr<Grip>> grips_ AHEAD_GUARDED_BY(mutex_);
+  std::map<uint64_t, Ino> page_writes_
+      AHEAD_GUARDED_BY(mutex_);  // that have yet to be answered, by their requests' ids
+  bool is_writing_back_ AHEAD_GUARDED_BY(mutex_) = false;  // keep_writing_back() is due
 };
 
 }  // namespace ahead::client::mount

@@ -36,7 +36,7 @@ fuse_attr attributes_of(uint64_t node) {
 }  // namespace
 
 void SyncBarriers::probe() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const uint64_t node = ++last_node_;
   states_[node];
   lock.unlock();
@@ -60,7 +60,7 @@ void SyncBarriers::probe() {
 }
 
 Status SyncBarriers::pass_marker(SelfAccess& self_access) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const uint64_t node = ++last_node_;
   states_[node].is_marker = true;
   lock.unlock();
@@ -68,7 +68,7 @@ Status SyncBarriers::pass_marker(SelfAccess& self_access) {
   const Status passed = self_access.visit([&] { return bool(Fd(open(path.c_str(), O_RDONLY))); });
   lock.lock();
   if (!passed) states_.erase(node);
-  changed_.wait(lock, [&] { return ended_ || !states_.contains(node); });
+  changed_.wait(lock, [&]() AHEAD_REQUIRES(mutex_) { return ended_ || !states_.contains(node); });
   return ended_ ? Error{EIO} : passed;
 }
 
@@ -80,7 +80,7 @@ void SyncBarriers::begin(int device, const std::string& mount_path, bool may_mis
   prefix_ = concat("sync-", random(), "-", random(), "-", random(), "-");
   folder_ = std::filesystem::absolute(mount_path) / private_folder() / "";
   device_ = device;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   start_helper();
 }
 
@@ -102,7 +102,7 @@ void SyncBarriers::start_helper() {
 }
 
 void SyncBarriers::end() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [node, state] : std::exchange(states_, {})) {
     for (const uint64_t request : state.held_writes) reply_to_write(request, EIO);
   }
@@ -115,7 +115,7 @@ std::shared_ptr<SyncBarrier> SyncBarriers::barrier_for_a_write() {
   await_probe();
   if (!can_stand_) return nullptr;
   std::shared_ptr<SyncBarrier> old;  // it must not be lowered under the lock
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   old = newest_.lock();
   const bool is_recent = Clock::now() < newest_since_ + kNewBarrierEvery;
   if (old && (is_recent || states_.size() >= kMostBarriers)) return old;
@@ -141,7 +141,7 @@ std::shared_ptr<SyncBarrier> SyncBarriers::barrier_for_a_write() {
 }
 
 void SyncBarriers::lower(uint64_t node, int error) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = states_.find(node);
   if (found == states_.end()) return;
   State& state = found->second;
@@ -155,14 +155,16 @@ void SyncBarriers::lower(uint64_t node, int error) {
 }
 
 bool SyncBarriers::await(uint64_t node) {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] {
+  MutexLock lock(mutex_);
+  changed_.wait(lock, [&]() AHEAD_REQUIRES(mutex_) {
     const auto found = states_.find(node);
     if (found == states_.end()) return true;
     const State& state = found->second;
     return state.error || (state.is_raised && !state.held_writes.empty());
   });
-  const auto has_no_untold_loss = [&] { return !states_.contains(node) || !states_[node].error; };
+  const auto has_no_untold_loss = [&]() AHEAD_REQUIRES(mutex_) {
+    return !states_.contains(node) || !states_[node].error;
+  };
   return changed_.wait_for(lock, 2s, has_no_untold_loss) && !ended_;
 }
 
@@ -180,7 +182,7 @@ bool SyncBarriers::intercept(std::span<const char> request) {
 }
 
 void SyncBarriers::answer(const fuse_in_header& header, const char* arguments) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const uint64_t request = header.unique, node = header.nodeid;
   const auto found = states_.find(node);
   State* const state = found == states_.end() ? nullptr : &found->second;

@@ -15,12 +15,12 @@
 #include <condition_variable>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/fd.h"
+#include "base/mutex.h"
 #include "client/fuse/kernel/self_access.h"
 
 struct fuse_in_header;
@@ -73,7 +73,7 @@ class SyncBarriers {
     int error = 0;                      // it has been lowered, and waits for a WRITE to fail
   };
 
-  void start_helper();
+  void start_helper() AHEAD_REQUIRES(mutex_);
   std::string path_of(uint64_t node) const;
   void lower(uint64_t node, int error);
   void answer(const fuse_in_header& header, const char* arguments);
@@ -88,15 +88,15 @@ class SyncBarriers {
   std::string folder_;
   int device_ = -1;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable changed_;
-  std::map<uint64_t, State> states_;
-  std::weak_ptr<SyncBarrier> newest_;
-  uint64_t last_node_ = kFirstNode;
-  Clock::time_point newest_since_;
-  pid_t helper_ = 0;
+  std::map<uint64_t, State> states_ AHEAD_GUARDED_BY(mutex_);
+  std::weak_ptr<SyncBarrier> newest_ AHEAD_GUARDED_BY(mutex_);
+  uint64_t last_node_ AHEAD_GUARDED_BY(mutex_) = kFirstNode;
+  Clock::time_point newest_since_ AHEAD_GUARDED_BY(mutex_);
+  pid_t helper_ AHEAD_GUARDED_BY(mutex_) = 0;
   Fd to_helper_;
-  bool ended_ = false;
+  bool ended_ AHEAD_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace ahead::client::mount

@@ -46,7 +46,7 @@ void UntoldLosses::begin(const std::string& clients_folder) {
       ::unlink(path.c_str());
       continue;
     }
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     Loss& loss = losses_[file] = {.error = EIO};
     if (const Result<std::string> bytes = read_file(path)) {
       if (auto noted = decode<Loss>(*bytes); noted && noted->error > 0) loss = std::move(*noted);
@@ -59,14 +59,14 @@ std::string UntoldLosses::note_of_stores(Ino file) const {
 }
 
 std::optional<UntoldLosses::Loss> UntoldLosses::loss_of(Ino file) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto lost = losses_.find(file);
   return lost == losses_.end() ? std::nullopt : std::optional(lost->second);
 }
 
 void UntoldLosses::set(Ino file, std::optional<Loss> loss) {
   if (loss_of(file) == loss) return;
-  if (const std::lock_guard lock(mutex_); loss) {
+  if (const MutexLock lock(mutex_); loss) {
     losses_[file] = *loss;
   } else {
     losses_.erase(file);
@@ -83,38 +83,38 @@ void UntoldLosses::note_stores(Ino file, Place place, int error, const CacheView
     loss.above.push_back(at.parent);
     if (is_volume_root(at.parent) || !cache.find_inode(at.parent, at)) break;
   }
-  const std::lock_guard noting(noting_);
+  const MutexLock noting(noting_);
   set(file, std::move(loss));
 }
 
 void UntoldLosses::note_writes(Ino file, int error) {
-  const std::lock_guard noting(noting_);
+  const MutexLock noting(noting_);
   if (!loss_of(file)) set(file, Loss{.error = error});
 }
 
 void UntoldLosses::begin_stores(Ino file) {
-  const std::lock_guard noting(noting_);
+  const MutexLock noting(noting_);
   stored_to_.insert(file);
   if (const Result<Fd> note = open_file(note_of_stores(file), O_WRONLY | O_CREAT); !note)
     log_warning("cannot note a mapping for the next daemon: ", note.error().message);
 }
 
 void UntoldLosses::end_stores(Ino file) {
-  const std::lock_guard noting(noting_);
+  const MutexLock noting(noting_);
   stored_to_.erase(stored_to_.find(file));
   if (!stored_to_.contains(file)) ::unlink(note_of_stores(file).c_str());
 }
 
 void UntoldLosses::forget(Ino file) {
   if (!loss_of(file)) return;
-  const std::lock_guard noting(noting_);
+  const MutexLock noting(noting_);
   set(file, std::nullopt);
 }
 
 bool UntoldLosses::concerns(const Mutation& change, const CacheView& cache) {
   if (change.verb != Verb::link && change.verb != Verb::rename) return false;
-  const std::lock_guard lock(mutex_);
-  const auto moves_one = [&](std::optional<Ino> moved) {
+  const MutexLock lock(mutex_);
+  const auto moves_one = [&](std::optional<Ino> moved) AHEAD_REQUIRES(mutex_) {
     return moved && std::ranges::any_of(losses_, [&](const auto& lost) {
              return lost.first == *moved || std::ranges::count(lost.second.above, *moved) > 0;
            });
@@ -126,7 +126,7 @@ bool UntoldLosses::concerns(const Mutation& change, const CacheView& cache) {
 }
 
 Status UntoldLosses::find(Ino file, bool replaces) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto lost = losses_.find(file);
   if (lost == losses_.end() || !(replaces || lost->second.is_of_stores)) return {};
   return Error{lost->second.error};
@@ -139,7 +139,7 @@ Status UntoldLosses::report(Ino file, bool replaces) {
 }
 
 Status UntoldLosses::report_below(Share& share, Ino folder, bool is_only_user) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto losses = losses_;
   lock.unlock();
   Status saved;

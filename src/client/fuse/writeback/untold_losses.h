@@ -7,9 +7,9 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <set>
 
+#include "base/mutex.h"
 #include "client/fuse/lookup/dentry_tracker.h"
 
 namespace ahead::client::mount {
@@ -53,14 +53,14 @@ class UntoldLosses {
   };
 
   std::optional<Loss> loss_of(Ino file);
-  void set(Ino file, std::optional<Loss> loss);  // under noting_
+  void set(Ino file, std::optional<Loss> loss) AHEAD_REQUIRES(noting_);
   std::string note_of_stores(Ino file) const;
 
   std::string folder_, boot_;
-  std::mutex noting_;  // held while the disk is waited for; before the next
-  std::multiset<Ino> stored_to_;
-  std::mutex mutex_;
-  std::map<Ino, Loss> losses_;
+  Mutex noting_;  // held while the disk is waited for; before the next
+  std::multiset<Ino> stored_to_ AHEAD_GUARDED_BY(noting_);
+  Mutex mutex_;
+  std::map<Ino, Loss> losses_ AHEAD_GUARDED_BY(mutex_);
 };
 
 }  // namespace ahead::client::mount

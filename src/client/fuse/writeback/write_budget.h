@@ -3,8 +3,8 @@
 #include <chrono>
 #include <condition_variable>
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "fs/volume.h"
 
 namespace ahead::client::mount {
@@ -22,11 +22,11 @@ class WriteBudget {
   void wait_for_verdicts(std::chrono::seconds at_most);
 
  private:
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable refunded_;
-  size_t spent_ = 0;
-  std::map<VolumeId, size_t> spent_in_;
-  int batches_ = 0;  // awaiting a verdict
+  size_t spent_ AHEAD_GUARDED_BY(mutex_) = 0;
+  std::map<VolumeId, size_t> spent_in_ AHEAD_GUARDED_BY(mutex_);
+  int batches_ AHEAD_GUARDED_BY(mutex_) = 0;  // awaiting a verdict
 };
 
 }  // namespace ahead::client::mount
