@@ -16,7 +16,8 @@ Status read_servers(const Arguments& arguments, LoadPlan& plan) {
   const auto authority = Authority::load(arguments.text("DIR") + "/authority");
   AHEAD_TRY(authority);
   AHEAD_TRY(assign(plan.owner, Tls::create(*authority->issue_user("librarian", {}))));
-  for (uint32_t user = 0; user * kClientsPerUser < std::max(plan.clients, plan.engineers); user++) {
+  const uint64_t clients = std::max({plan.clients, plan.engineers, plan.builds * kClientsPerUser});
+  for (uint32_t user = 0; user * kClientsPerUser < clients; user++) {
     const Identity engineer = {.uid = kEngineers + user, .gid = kEngineers};
     AHEAD_TRY(assign(plan.users.emplace_back(),
                      Tls::create(*authority->issue_user("engineer", {engineer}))));
@@ -37,6 +38,12 @@ Status load(const Arguments& arguments) {
                 .dials_at_once = arguments.has("--dial-at-once")};
   AHEAD_TRY(assign(plan.clients, arguments.number("--clients", 1, 100'000)));
   AHEAD_TRY(assign(plan.engineers, arguments.number("--engineers", 0, 100'000)));
+  AHEAD_TRY(assign(plan.builds, arguments.number("--builds", 0, 10'000)));
+  AHEAD_TRY(assign(plan.blocks, arguments.number("--blocks", 1, 1000)));
+  AHEAD_TRY(assign(plan.full_percent, arguments.number("--full", 0, 100)));
+  AHEAD_TRY(assign(plan.cold_percent, arguments.number("--cold", 0, 100)));
+  AHEAD_TRY(assign(plan.build_time, arguments.duration("--build-time")));
+  if (plan.builds > 0) plan.clients = 0;
   plan.takes_leases = !arguments.has("--no-leases");
   AHEAD_TRY(read_servers(arguments, plan));
   AHEAD_TRY(assign(plan.offices, arguments.number("--offices", 1, 1000)));
@@ -63,7 +70,9 @@ Status load(const Arguments& arguments) {
   if (plan.report_every < std::chrono::milliseconds(10)) {
     return Error{EINVAL, "--every must be at least 10ms"};
   }
-  plan.threads = std::min(plan.threads, plan.clients);
+  if (plan.builds > 0 && plan.one_folder) return Error{EINVAL, "--builds takes no --one-folder"};
+  if (plan.builds > 0) plan.files = 1;
+  plan.threads = std::min(plan.threads, plan.clients + plan.builds);
 
   allow_many_descriptors();
   return run_load(plan);
@@ -82,6 +91,11 @@ Command load_command() {
        {"--begin SECONDS", "Since 1970: begin no sooner, so that several machines start together",
         "0"},
        {"--clients N", "Each has its own connections and emulated link", "2400"},
+       {"--builds N", "In place of those, N clients that each build in a tree of their own", "0"},
+       {"--blocks N", "Of 600 files each, in such a tree", "100"},
+       {"--build-time TIME", "Of a full build; 0 is as fast as the servers confirm it", "18s"},
+       {"--full PERCENT", "Of the builds; the rest are incremental, or have nothing to do", "50"},
+       {"--cold PERCENT", "Of the full builds, which first have an empty cache", "10"},
        {"--dial-at-once", "All clients connect at the same moment, and not 64 at a time"},
        {"--engineers N", "Further clients, which give short commands and edit files", "0"},
        {"--no-leases", "The engineers guess all that they read"},

@@ -28,6 +28,10 @@ struct LoadPlan {
   uint64_t stale_percent = 0;
   uint64_t stream_bytes = 0;
   uint64_t engineers = 0;  // besides the clients
+  uint64_t builds = 0;     // at once, in place of the clients
+  uint64_t blocks = 0;     // in each one's workspace
+  uint64_t full_percent = 0, cold_percent = 0;
+  std::chrono::nanoseconds build_time{};  // of a full build; 0: as fast as the servers confirm it
   bool takes_leases = true;
   bool one_folder = false;
   bool dials_at_once = false;

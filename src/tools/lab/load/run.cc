@@ -21,6 +21,7 @@ Json describe(const LoadStatistics::Period& period, Clock::duration length) {
                   {"direct_p50_ms", period.direct.percentile(50)},
                   {"direct_p99_ms", period.direct.percentile(99)},
                   {"all_p99_ms", period.all.percentile(99)},
+                  {"slowest_ms", period.all.percentile(100)},
                   {"fetch_p50_ms", period.fetch.percentile(50)},
                   {"fetch_p99_ms", period.fetch.percentile(99)},
                   {"header_p50_ms", period.header.percentile(50)},
@@ -39,27 +40,29 @@ Json describe(const LoadStatistics::Period& period, Clock::duration length) {
 
 class Run {
  public:
-  Run(const LoadPlan& plan, std::span<const Sources> volumes, Library* library)
-      : plan_(plan), volumes_(volumes) {
+  Run(const LoadPlan& plan, std::span<const Sources> volumes, Library* library,
+      const Project* project)
+      : plan_(plan), volumes_(volumes), project_(project) {
     std::vector<std::shared_ptr<Line>> offices;
     for (uint64_t i = 0; i < plan.offices; i++) {
       offices.emplace_back(std::make_shared<Line>())->set_mbit(kOfficeMbit);
     }
     for (uint64_t i = 0; i < plan.threads; i++) {
-      workers_.emplace_back(plan, volumes, library, statistics_, i, offices);
+      workers_.emplace_back(plan, volumes, library, project, statistics_, i, offices);
     }
   }
 
   Result<Json> measure() {
     const Clock::time_point dialled = Clock::now();
     const uint64_t clients =
-        plan_.clients + plan_.engineers + volumes_.size() + (plan_.stream_bytes > 0);
+        plan_.clients + plan_.builds + plan_.engineers + volumes_.size() + (plan_.stream_bytes > 0);
     AHEAD_TRY(wait_until([&] { return statistics_.ready == clients; }));
     const Clock::duration connecting = Clock::now() - dialled;
     std::this_thread::sleep_until(plan_.begin);
     const Clock::time_point start = Clock::now();
     for (WorkerThread& worker : workers_) worker.start(start);
     start_ = period_start_ = start;
+    if (project_) std::cout << Json{{"at_s", 0}} << std::endl;  // the workspaces take long to make
 
     AHEAD_TRY(wait_until([&] { return statistics_.workers_done == workers_.size(); }));
     const Clock::time_point end = Clock::now();
@@ -74,7 +77,7 @@ class Run {
     const Clock::duration drained = Clock::now() - end;
     start_.reset();
     for (WorkerThread& worker : workers_) worker.verify();
-    AHEAD_TRY(wait_until([&] { return statistics_.finished == plan_.clients; }));
+    AHEAD_TRY(wait_until([&] { return statistics_.finished == plan_.clients + plan_.builds; }));
 
     // No operation is merged or answered locally: a server confirmed each one that is counted.
     Json whole = describe(statistics_.total(), end - start);
@@ -92,10 +95,25 @@ class Run {
     for (const Sources& volume : volumes_)
       whole["longest_wait_by_volume_s"].push_back(
           seconds(statistics_.longest_waits[uint32_t(volume.volume())]));
+    if (project_) whole.update(describe_builds(in_time, end - start));
     return whole;
   }
 
  private:
+  Json describe_builds(uint64_t operations, Clock::duration length) {
+    const LoadStatistics::Period total = statistics_.total();
+    const uint64_t of_full = project_->script(BuildScript::Kind::full).operations();
+    return {
+        {"operations_of_full_build", of_full},
+        {"full_builds_worth_per_s", std::round(100 * operations / seconds(length) / of_full) / 100},
+        {"full_builds", total.full_build.count()},
+        {"other_builds", total.other_build.count()},
+        {"full_build_p50_ms", total.full_build.percentile(50)},
+        {"slowest_full_build_ms", total.full_build.percentile(100)},
+        {"batches_sent", +statistics_.batches_sent},
+        {"late_batches", +statistics_.late_batches}};
+  }
+
   Status wait_until(const std::function<bool()>& done) {
     for (bool ended = false; !ended; std::this_thread::sleep_for(2ms)) {
       ended = done();
@@ -118,6 +136,7 @@ class Run {
 
   const LoadPlan& plan_;
   const std::span<const Sources> volumes_;
+  const Project* const project_;
   LoadStatistics statistics_;
   std::deque<WorkerThread> workers_;
   std::optional<Clock::time_point> start_;  // while there is something to report
@@ -158,9 +177,11 @@ Status run_load(const LoadPlan& plan) {
     AHEAD_TRY(editable);
     library.emplace(std::move(*editable), files);
   }
+  std::unique_ptr<Project> project;
+  if (plan.builds > 0) AHEAD_TRY(assign(project, Project::create(**link, plan, *sources)));
   const double setup = seconds(Clock::now() - start);
 
-  auto whole = Run(plan, *sources, library ? &*library : nullptr).measure();
+  auto whole = Run(plan, *sources, library ? &*library : nullptr, project.get()).measure();
   AHEAD_TRY(whole);
   if (plan.one_folder) {
     const auto reply = (*link)->ask(FetchInodes{{sources->front().outputs()}});

@@ -7,17 +7,14 @@ namespace ahead::tools::lab {
 SimulatedClient::SimulatedClient(WorkerContext& context, Dialer dialer, const Sources& home)
     : context_(context),
       home_(home),
-      link_(context.io, {.tls = context.plan.users[context.random() % context.plan.users.size()],
-                         .servers = context.plan.servers,
-                         .patience = std::chrono::minutes(1),
-                         .on_welcome = [this](const Welcome& welcome) { return welcomed(welcome); },
-                         .on_changes =
-                             [this](const Changes& changes) {
-                               context_.statistics.header_changes_heard += std::ranges::count(
-                                   changes.facts.inodes, home_.header(), &Inode::ino);
-                             },
-                         .volume = home.volume(),
-                         .dialer = std::move(dialer)}) {
+      link_(context.io,
+            {.tls = context.plan.users[context.statistics.started % context.plan.users.size()],
+             .servers = context.plan.servers,
+             .patience = std::chrono::minutes(1),
+             .on_welcome = [this](const Welcome& welcome) { return welcomed(welcome); },
+             .on_changes = [this](const Changes& changes) { hear(changes); },
+             .volume = home.volume(),
+             .dialer = std::move(dialer)}) {
   link_.ask(LeaseInos{}, Lane::urgent, [this](const Reply& reply) {
     if (!reply.lease) return context_.statistics.note_mistake(link_.failure().message);
     last_ino_ = static_cast<uint64_t>(*reply.lease);
@@ -27,15 +24,20 @@ SimulatedClient::SimulatedClient(WorkerContext& context, Dialer dialer, const So
 }
 
 Status SimulatedClient::welcomed(const Welcome& welcome) {
-  if (volume_of(welcome.root.ino) == home_.volume())
-    link_.link(home_.volume()).watch({home_.includes()});
+  if (volume_of(welcome.root.ino) == home_.volume()) watch(link_.link(home_.volume()));
   return {};
 }
 
-void SimulatedClient::submit(StepWriter steps, Judged judged) {
-  last_batch_++;
-  Batch batch{stream_, last_batch_, std::exchange(follows_, last_batch_),
-              std::move(steps).finish()};
+void SimulatedClient::hear(const Changes& changes) {
+  context_.statistics.header_changes_heard +=
+      std::ranges::count(changes.facts.inodes, home_.header(), &Inode::ino);
+}
+
+void SimulatedClient::submit(StepWriter steps, Judged judged, Batch batch) {
+  batch.stream = stream_;
+  batch.id = ++last_batch_;
+  batch.after = std::exchange(follows_, last_batch_);
+  batch.steps = std::move(steps).finish();
   link_.submit(std::move(batch),
                [this, judged = std::move(judged)](const Batch&, Result<Judgement> judgement) {
                  if (!judgement) return expect(judgement.error().code == ECANCELED, "no answer");

@@ -30,9 +30,16 @@ class SimulatedClient {
   // Called once it has a lease. It must count itself ready.
   virtual void prepare() = 0;
 
-  Ino new_ino(const Sources& place) { return in_volume(place.volume(), ++last_ino_); }
-  // Follows the batch before, unless that has failed.
-  void submit(StepWriter steps, Judged judged);
+  // At each Welcome, and with the changes to what that has watched.
+  virtual void watch(client::Link& link) { link.watch({home_.includes()}); }
+  virtual void hear(const Changes& changes);
+
+  Ino new_ino(const Sources& place) { return new_inos(place, 1); }
+  Ino new_inos(const Sources& place, uint64_t count) {
+    return in_volume(place.volume(), std::exchange(last_ino_, last_ino_ + count) + 1);
+  }
+  // Follows the batch before, unless that has failed. `batch` has its optional members.
+  void submit(StepWriter steps, Judged judged, Batch batch = {});
   void expect(bool holds, const char* otherwise);
 
   WorkerContext& context_;

@@ -64,6 +64,12 @@ void LoadStatistics::note_edit(Clock::duration time, bool is_shared) {
     (is_shared ? period->shared_edit : period->own_edit).add(time);
 }
 
+void LoadStatistics::note_build(bool is_full, Clock::duration time) {
+  std::lock_guard lock(mutex_);
+  for (Period* period : {&period_, &total_})
+    (is_full ? period->full_build : period->other_build).add(time);
+}
+
 void LoadStatistics::note_mistake(const std::string& what) {
   std::lock_guard lock(mutex_);
   if (first_mistake_.empty()) first_mistake_ = what;

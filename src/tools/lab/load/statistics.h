@@ -32,6 +32,7 @@ class LoadStatistics {
     Latencies header;  // of rewriting the header that every client watches
     Latencies fetch;
     Latencies command, own_edit, shared_edit;  // of engineers
+    Latencies full_build, other_build;
     uint64_t leased_commands = 0;
     Clock::duration longest_stall{};  // in which nobody had anything confirmed
   };
@@ -45,6 +46,7 @@ class LoadStatistics {
   void note_fetch(Clock::duration time);
   void note_command(Clock::duration time, bool was_leased);
   void note_edit(Clock::duration time, bool is_shared);
+  void note_build(bool is_full, Clock::duration time);
   void note_mistake(const std::string& what);
 
   Period take_period();
@@ -54,6 +56,7 @@ class LoadStatistics {
   std::atomic<uint64_t> started = 0, ready = 0, offered = 0, confirmed = 0, files_made = 0;
   std::atomic<uint64_t> fetches_asked = 0, fetches_answered = 0;
   std::array<std::atomic<Clock::duration>, kMaxVolumes> longest_waits{};
+  std::atomic<uint64_t> batches_sent = 0, late_batches = 0;  // of builds
   std::atomic<uint64_t> workers_done = 0, finished = 0;
   std::atomic<uint64_t> wrong_guesses = 0, header_changes_heard = 0, streamed_bytes = 0;
 

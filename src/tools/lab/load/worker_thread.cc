@@ -8,7 +8,7 @@ namespace ahead::tools::lab {
 using namespace std::chrono_literals;
 
 WorkerThread::WorkerThread(const LoadPlan& plan, std::span<const Sources> volumes, Library* library,
-                           LoadStatistics& statistics, uint64_t number,
+                           const Project* project, LoadStatistics& statistics, uint64_t number,
                            const std::vector<std::shared_ptr<Line>>& offices)
     : context_{plan, volumes, statistics, io_} {
   for (const auto& line : offices) offices_.emplace_back(io_, line, plan.round_trip);
@@ -18,8 +18,18 @@ WorkerThread::WorkerThread(const LoadPlan& plan, std::span<const Sources> volume
     engineers_.emplace_back(context_, *library, engineer,
                             offices_[engineer % offices_.size()].dialer());
   }
-  for (const Sources& volume : volumes.first(number == 0 ? volumes.size() : 0))
-    header_writers_.emplace_back(context_, offices_.front().dialer(), volume);
+  for (uint64_t build = number; build < plan.builds; build += plan.threads) {
+    statistics.started++;
+    workstations_.emplace_back(context_, offices_[build % offices_.size()].dialer(),
+                               volumes[build % volumes.size()], *project);
+  }
+  for (const Sources& volume : volumes.first(number == 0 ? volumes.size() : 0)) {
+    if (project) {
+      header_editors_.emplace_back(context_, offices_.front().dialer(), volume, *project);
+    } else {
+      header_writers_.emplace_back(context_, offices_.front().dialer(), volume);
+    }
+  }
   if (number == 0 && plan.stream_bytes > 0)
     streamer_.emplace(context_, offices_.back().dialer(), volumes.front());
   thread_ = std::thread([this] { io_.run(); });
@@ -50,6 +60,8 @@ WorkerThread::~WorkerThread() {
     for (Builder& builder : builders_) builder.stop();
     for (HeaderWriter& writer : header_writers_) writer.stop();
     for (Engineer& engineer : engineers_) engineer.stop();
+    for (Workstation& workstation : workstations_) workstation.stop();
+    for (HeaderEditor& editor : header_editors_) editor.stop();
     if (streamer_) streamer_->stop();
     asio::post(io_, [this] { io_.stop(); });
   });
@@ -61,6 +73,7 @@ void WorkerThread::start(Clock::time_point start) {
     next_batch_ = next_fetch_ = next_header_ = next_command_ = start;
     end_ = start + context_.plan.time;
     if (streamer_) streamer_->start();
+    for (Workstation& workstation : workstations_) workstation.start(start);
     offer_due();
   });
 }
@@ -73,15 +86,17 @@ void WorkerThread::offer_due() {
         int64_t(1e9 * std::exponential_distribution(per_second)(context_.random)));
   };
   const Clock::time_point now = std::min(Clock::now(), end_);
-  for (; next_batch_ < now; next_batch_ += gap(plan.batch_operations)) {
+  for (; plan.clients > 0 && next_batch_ < now; next_batch_ += gap(plan.batch_operations)) {
     builders_[context_.random() % builders_.size()].offer(next_batch_);
   }
-  for (; plan.operations_per_fetch > 0 && next_fetch_ < now;
+  for (; plan.clients > 0 && plan.operations_per_fetch > 0 && next_fetch_ < now;
        next_fetch_ += gap(plan.operations_per_fetch)) {
     builders_[context_.random() % builders_.size()].fetch(next_fetch_);
   }
-  for (; next_header_ < now; next_header_ += 1s)
+  for (; next_header_ < now; next_header_ += 1s) {
     std::ranges::for_each(header_writers_, &HeaderWriter::rewrite);
+    std::ranges::for_each(header_editors_, &HeaderEditor::edit);
+  }
   offer_to_engineers(now);
   if (now == end_) {
     context_.statistics.workers_done++;
@@ -108,6 +123,7 @@ void WorkerThread::offer_to_engineers(Clock::time_point now) {
 void WorkerThread::verify() {
   asio::post(io_, [this] {
     for (Builder& builder : builders_) builder.verify();
+    for (Workstation& workstation : workstations_) workstation.verify();
   });
 }
 
@@ -115,6 +131,8 @@ std::vector<uint64_t> WorkerThread::progress() {
   std::packaged_task task([this] {
     std::vector<uint64_t> counts;
     for (const Builder& builder : builders_) counts.push_back(builder.batches_confirmed());
+    for (const Workstation& workstation : workstations_)
+      counts.push_back(workstation.batches_confirmed());
     return counts;
   });
   auto counts = task.get_future();

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "tools/lab/load/builder.h"
+#include "tools/lab/load/builds/workstation.h"
 #include "tools/lab/load/engineer.h"
 #include "tools/lab/load/office.h"
 
@@ -13,7 +14,7 @@ class WorkerThread {
  public:
   // The first worker also has the headers' writers, and the streamer if there is one.
   WorkerThread(const LoadPlan& plan, std::span<const Sources> volumes, Library* library,
-               LoadStatistics& statistics, uint64_t number,
+               const Project* project, LoadStatistics& statistics, uint64_t number,
                const std::vector<std::shared_ptr<Line>>& offices);
   ~WorkerThread();
 
@@ -34,6 +35,8 @@ class WorkerThread {
   std::deque<Builder> builders_;
   std::deque<Engineer> engineers_;
   std::deque<HeaderWriter> header_writers_;
+  std::deque<Workstation> workstations_;
+  std::deque<HeaderEditor> header_editors_;
   std::optional<Streamer> streamer_;
   asio::steady_timer timer_{io_};
   Clock::time_point next_batch_, next_fetch_, next_header_, next_command_, end_;
