@@ -110,6 +110,42 @@ void ClusterLog::release(Position position) {
   context_.peers.publish([&](Report& self) { self.released = position; });
 }
 
+void ClusterLog::keep_after(Position after, uint64_t budget) {
+  context_.peers.publish([&](Report& self) {
+    self.kept_after = after == UINT64_MAX ? std::nullopt : std::optional(after);
+    self.kept_budget = budget;
+  });
+}
+
+Result<std::vector<std::string>> ClusterLog::read(Position after, size_t bytes) {
+  const auto is_ours = [this] {
+    return is_accepted_ && accepted_in_ == context_.peers.view().self.founding_id;
+  };
+  const Error not_ours{EAGAIN, "its store is not known to be of the group's log"};
+  if (!is_ours()) return not_ours;
+  std::vector<std::string> some;
+  if (after >= context_.peers.head()) return some;
+  const auto records = context_.etcd_log.read(after, 10 * context_.config.failure_timeout);
+  if (!records)
+    return Error{records.error().code == ESTALE ? ESTALE : EAGAIN, records.error().message};
+  size_t taken = 0;
+  for (auto record = records->begin(); record != records->end() && taken <= bytes; ++record) {
+    auto entries = unpack(*record);
+    if (!entries && !some.empty()) break;
+    if (!entries) {
+      // A server that is down may be the last to hold the blob.
+      const PeerView view = context_.peers.view();
+      const bool is_lost = entries.error().code == ENOENT && view.silent_servers().empty();
+      return Error{is_lost ? ESTALE : EAGAIN, entries.error().message};
+    }
+    for (Position at = record->first; std::string & entry : *entries) {
+      if (at++ > after && taken <= bytes) taken += some.emplace_back(std::move(entry)).size();
+    }
+  }
+  if (!is_ours()) return not_ours;
+  return some;
+}
+
 Status ClusterLog::run(std::stop_token stop) {
   do {
     guide();
@@ -149,6 +185,7 @@ Result<bool> ClusterLog::accept_store() {
     return other_history;
   }
   accepted_in_ = id;
+  is_accepted_ = true;
   readers_.reached(applied_);
   context_.peers.learn_head(control->head.position);
   release(applied_);

@@ -44,6 +44,8 @@ class ClusterLog final : public Log {
   FormatVersion common_version() const override;
   FoundingId founding() const override { return accepted_in_.value_or(FoundingId::none); }
   void release(Position position) override;
+  Result<std::vector<std::string>> read(Position after, size_t bytes) override;
+  void keep_after(Position after, uint64_t budget) override;
 
   // For a follower's AskHead. It waits.
   Result<Position> confirmed_head();
@@ -74,7 +76,8 @@ class ClusterLog final : public Log {
   LogListener* listener_ = nullptr;
   Position applied_ = 0;
   std::optional<FoundingId> accepted_in_;
-  std::string obstacle_;  // why it is behind
+  std::atomic<bool> is_accepted_ = false;  // after which that does not change
+  std::string obstacle_;                   // why it is behind
   std::optional<Guidance> guidance_;
   Epoch watched_epoch_{};
   std::optional<Clock::time_point> vacant_since_, etcd_works_since_;

@@ -36,6 +36,16 @@ Position needed_from(const PeerView& view, Position trimmed) {
   return needed;
 }
 
+Position kept_from(const PeerView& view, Position trimmed, uint64_t retained) {
+  const auto wish_of = [&](const Report& server) {
+    const Position wish = server.kept_after.value_or(UINT64_MAX);
+    return wish >= trimmed && retained <= server.kept_budget ? wish : UINT64_MAX;
+  };
+  Position kept = wish_of(view.self);
+  for (const Report& peer : view.heard) kept = std::min(kept, wish_of(peer));
+  return kept;
+}
+
 Status Trimmer::turn(std::stop_token stop, unsigned logs) {
   context_.etcd_log.audit_home();
   if (context_.may_have_foreign_log()) return {};
@@ -66,6 +76,9 @@ Status Trimmer::turn(std::stop_token stop, unsigned logs) {
   const Position needed = needed_from(view, control->trimmed);
   if (has_room && (*retained <= kMostLogForACopyBytes || needed > control->trimmed))
     point = std::min(point, needed);
+  // Each record has a key in etcd, even one whose entries are in blobs.
+  if (has_room && context_.etcd.bytes_used() < kEtcdQuotaBytes / 2)
+    point = std::min(point, kept_from(view, control->trimmed, *retained));
   for (Position trimmed = control->trimmed; trimmed < point && rest(stop, 5ms);) {
     const auto reached = context_.etcd_log.trim(view.self.epoch, trimmed, point);
     AHEAD_TRY(reached);

@@ -15,6 +15,10 @@ Position trim_point(const PeerView& view, const std::map<ServerId, Position>& la
 // or has made. That server would have to begin again.
 Position needed_from(const PeerView& view, Position trimmed);
 
+// How far the log may be trimmed for Log::keep_after(). A wish counts for nothing once it has been
+// outrun, or once the `retained` bytes exceed its budget.
+Position kept_from(const PeerView& view, Position trimmed, uint64_t retained);
+
 class Trimmer {
  public:
   explicit Trimmer(const Context& context) : context_(context) {}

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <filesystem>
 
 #include "base/limits.h"
 #include "server/log/disk_room.h"
@@ -65,6 +66,36 @@ void LocalLog::release(Position position) {
   changed_.notify_one();
 }
 
+void LocalLog::keep_after(Position after, uint64_t budget) {
+  std::lock_guard lock(mutex_);
+  kept_after_ = after;
+  kept_budget_ = budget;
+}
+
+Result<std::vector<std::string>> LocalLog::read(Position after, size_t bytes) {
+  constexpr size_t kMostReadEnds = 16;
+  if (!replayed_) return Error{EAGAIN, "the log is being replayed"};
+  std::unique_lock lock(mutex_);
+  if (after >= readable_) return std::vector<std::string>();
+  const auto next = std::ranges::upper_bound(segments_, after + 1);
+  if (next == segments_.begin()) return Error{ESTALE, "it no longer has that part of the log"};
+  const Position first = next[-1], last = next == segments_.end() ? readable_ : *next - 1;
+  RecordPlace place{first, 0};
+  for (const RecordPlace& end : read_ends_) {
+    if (end.position > place.position && end.position <= after + 1) place = end;
+  }
+  lock.unlock();
+  auto entries = read_segment(segment_path(first), place, after + 1, last, bytes);
+  if (!entries) {
+    const int why = entries.error().code;
+    return Error{why == ENOENT || why == EILSEQ ? ESTALE : EAGAIN, entries.error().message};
+  }
+  lock.lock();
+  read_ends_.push_back(place);
+  if (read_ends_.size() > kMostReadEnds) read_ends_.pop_front();
+  return entries;
+}
+
 Status LocalLog::run(Position applied, LogListener& listener) {
   AHEAD_TRY(replay(applied, listener));
   AHEAD_TRY(begin_segment());
@@ -93,7 +124,9 @@ Status LocalLog::run(Position applied, LogListener& listener) {
 Status LocalLog::replay(Position applied, LogListener& listener) {
   last_ = applied;
   drop_segments(applied);
-  for (const Position first : segments_) {
+  for (size_t i = 0; i < segments_.size(); i++) {
+    if (i + 1 < segments_.size() && segments_[i + 1] <= applied + 1) continue;  // kept for read()
+    const Position first = segments_[i];
     const std::string path = segment_path(first);
     if (first > last_ + 1) {
       return Error{EIO, path + ": entry " + std::to_string(last_ + 1) + " is damaged or missing"};
@@ -148,6 +181,8 @@ Result<std::vector<Stretch>> LocalLog::write(const std::vector<std::string>& ent
   }
   AHEAD_TRY(tail_->sync(tail_->size()));
   AHEAD_TRY(saved_.raise(last_));
+  const std::lock_guard lock(mutex_);
+  readable_ = last_;
   return stretches;
 }
 
@@ -157,13 +192,41 @@ Status LocalLog::begin_segment() {
   AHEAD_TRY(remove_tree(segment_path(last_ + 1)));
   AHEAD_TRY(open_file(segment_path(last_ + 1), O_WRONLY | O_CREAT | O_EXCL));
   tail_ = std::make_shared<Pack>(folder_, segment_path(last_ + 1).substr(folder_.size() + 1));
+  std::unique_lock lock(mutex_);
   if (segments_.empty() || segments_.back() != last_ + 1) segments_.push_back(last_ + 1);
+  readable_ = last_;
+  lock.unlock();
   return sync_path(folder_);
 }
 
+Position LocalLog::droppable(Position released) {
+  std::unique_lock lock(mutex_);
+  const Position kept = kept_after_;
+  const uint64_t budget = kept_budget_;
+  lock.unlock();
+  if (kept >= released || kept + 1 < segments_.front()) return released;
+  uint64_t bytes = 0;
+  for (size_t i = 0; i + 1 < segments_.size(); i++) {
+    if (segments_[i + 1] <= kept + 1) continue;
+    const auto [size, is_new] = segment_bytes_.try_emplace(segments_[i], kLogSegmentBytes);
+    if (std::error_code why; is_new) {
+      const uint64_t found = std::filesystem::file_size(segment_path(segments_[i]), why);
+      if (!why) size->second = found;
+    }
+    bytes += size->second;
+  }
+  return bytes > budget || is_nearly_full(folder_, bytes) ? released : kept;
+}
+
 void LocalLog::drop_segments(Position released) {
-  while (segments_.size() > 1 && segments_[1] <= released + 1) {
+  const auto has_spare = [this](Position end) {
+    return segments_.size() > 1 && segments_[1] <= end + 1;
+  };
+  if (!has_spare(released)) return;
+  for (const Position end = droppable(released); has_spare(end);) {
     ::unlink(segment_path(segments_.front()).c_str());
+    segment_bytes_.erase(segments_.front());
+    const std::lock_guard lock(mutex_);
     segments_.pop_front();
   }
 }

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -13,6 +14,7 @@
 #include "server/log/log.h"
 #include "server/log/pack.h"
 #include "server/log/saved_mark.h"
+#include "server/log/segment.h"
 
 namespace ahead::server {
 
@@ -33,6 +35,8 @@ class LocalLog final : public Log {
   bool has_room() const override;
   bool has_spent_reserve() const override;
   void release(Position position) override;
+  Result<std::vector<std::string>> read(Position after, size_t bytes) override;
+  void keep_after(Position after, uint64_t budget) override;
 
  private:
   LocalLog(std::string folder, Epoch epoch, std::deque<Position> segments, SavedMark saved)
@@ -47,6 +51,7 @@ class LocalLog final : public Log {
   Result<std::vector<Stretch>> write(const std::vector<std::string>& entries);
   Status begin_segment();
   void drop_segments(Position released);
+  Position droppable(Position released);
   std::string segment_path(Position first) const;
 
   const std::string folder_;
@@ -55,7 +60,8 @@ class LocalLog final : public Log {
   std::atomic<bool> replayed_ = false;
 
   // The writer thread's.
-  std::deque<Position> segments_;  // the first position of each
+  std::deque<Position> segments_;  // the first position of each; it changes them under mutex_
+  std::map<Position, uint64_t> segment_bytes_;  // of finished ones, once they have been needed
   SavedMark saved_;
   std::shared_ptr<Pack> tail_;
   Position last_ = 0;
@@ -63,7 +69,9 @@ class LocalLog final : public Log {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<std::string> queue_;
-  Position released_ = 0;
+  Position released_ = 0, readable_ = 0, kept_after_ = UINT64_MAX;
+  uint64_t kept_budget_ = 0;
+  std::deque<RecordPlace> read_ends_;  // of the latest reads, where the next are likely to begin
   bool stopping_ = false;
   std::thread writer_;
 };

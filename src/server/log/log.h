@@ -118,6 +118,18 @@ class Log {
 
   // The store holds the entries up to `position` durably, so this server will not need them again.
   virtual void release(Position position) = 0;
+
+  // For a reader that is no member of the group, such as a standby. It returns committed entries
+  // from the one that follows `after`: about `bytes` of them, and at least one unless this server
+  // knows of no more. It reads the disk, and may block. ESTALE if that entry has been dropped, and
+  // EAGAIN if it cannot be had just now. Any server answers, between start() and stop().
+  virtual Result<std::vector<std::string>> read(Position /*after*/, size_t /*bytes*/) {
+    return Error{ESTALE, "this log keeps no entries"};
+  }
+  // The log drops no entry that follows `after`, unless it would take more than `budget` bytes, or
+  // half of a disk's room. UINT64_MAX ends that. It is forgotten when the server ends, so call it
+  // before start(). A group keeps what any server that its sequencer hears has asked for.
+  virtual void keep_after(Position /*after*/, uint64_t /*budget*/) {}
 };
 
 }  // namespace ahead::server

@@ -1,10 +1,14 @@
 #include "server/log/segment.h"
 
+#include <fcntl.h>
 #include <xxhash.h>
 
 #include <cerrno>
 #include <cstring>
 #include <optional>
+
+#include "base/fd.h"
+#include "base/limits.h"
 
 namespace ahead::server {
 namespace {
@@ -78,6 +82,38 @@ Result<SegmentContents> parse_segment(std::string_view bytes, Position first) {
     return Error{EIO, "entry " + std::to_string(next) + " is damaged"};
   }
   return contents;
+}
+
+Result<std::vector<std::string>> read_segment(const std::string& path, RecordPlace& place,
+                                              Position first, Position last, size_t bytes) {
+  const auto file = open_file(path, O_RDONLY);
+  AHEAD_TRY(file);
+  const auto read_at = [&](uint64_t offset, size_t size) -> Result<std::string> {
+    std::string read(size, '\0');
+    const ssize_t got = ::pread(file->get(), read.data(), size, static_cast<off_t>(offset));
+    if (got < 0) return Error{EIO, system_error(path).message};
+    read.resize(got);
+    return read;
+  };
+  const auto damaged = [&] {
+    return Error{EILSEQ, path + ": entry " + std::to_string(place.position) + " is damaged"};
+  };
+  std::vector<std::string> entries;
+  for (size_t taken = 0; place.position <= last && (entries.empty() || taken < bytes);) {
+    const auto head = read_at(place.offset, sizeof(Header));
+    AHEAD_TRY(head);
+    const std::optional<Header> header = header_at(*head, 0);
+    if (!header || header->position != place.position || header->length > kMaxEntryBytes)
+      return damaged();
+    if (place.position >= first) {
+      auto entry = read_at(place.offset + sizeof(Header), header->length);
+      AHEAD_TRY(entry);
+      if (XXH3_64bits(entry->data(), entry->size()) != header->entry_checksum) return damaged();
+      taken += sizeof(Header) + entries.emplace_back(std::move(*entry)).size();
+    }
+    place = {place.position + 1, place.offset + sizeof(Header) + header->length};
+  }
+  return entries;
 }
 
 }  // namespace ahead::server

@@ -20,4 +20,15 @@ struct SegmentContents {
 // Fails if a record is damaged that is known to have been durable.
 Result<SegmentContents> parse_segment(std::string_view bytes, Position first);
 
+// A record's place in its segment.
+struct RecordPlace {
+  Position position = 0;
+  uint64_t offset = 0;
+};
+
+// Reads on from `place`, which it moves past what it returns: about `bytes` of the entries from
+// `first` to `last`. The file must have had those, so that any flaw is damage, and gives EILSEQ.
+Result<std::vector<std::string>> read_segment(const std::string& path, RecordPlace& place,
+                                              Position first, Position last, size_t bytes);
+
 }  // namespace ahead::server

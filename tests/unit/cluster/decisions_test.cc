@@ -123,6 +123,16 @@ TEST(Trimming, NeverPassesWhatAMajorityHolds) {
   EXPECT_EQ(trim_point(view, {{2, 90}, {3, 90}}, 1000, 1), 0);
 }
 
+TEST(Trimming, KeepsWhatAnyServerAsksForWithinItsBudget) {
+  PeerView view = view_of(3, {holding(2, 80)});
+  EXPECT_EQ(kept_from(view, 10, 100), UINT64_MAX);
+  view.heard[0].kept_after = 20, view.heard[0].kept_budget = 100;
+  view.self.kept_after = 30, view.self.kept_budget = 1000;
+  EXPECT_EQ(kept_from(view, 10, 100), 20);
+  EXPECT_EQ(kept_from(view, 10, 101), 30);
+  EXPECT_EQ(kept_from(view, 21, 100), 30);
+}
+
 TEST(LeadershipCheck, BelievesOnlyAServerThatKnowsOfNothingNewer) {
   const Membership membership{.version = 2};
   EXPECT_TRUE(denies_succession({.membership = membership, .informed = true, .epoch = Epoch{5}},

@@ -29,8 +29,10 @@ using testing::HasSubstr;
 // One run of the log, from its start until it leads or fails.
 class Life final : LogListener {
  public:
-  Life(const std::string& folder, Position applied)
+  Life(const std::string& folder, Position applied, Position kept = UINT64_MAX,
+       uint64_t budget = kGiB)
       : next_(applied + 1), log_(std::move(*LocalLog::open(folder))) {
+    log_->keep_after(kept, budget);
     log_->start(applied, *this);
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] { return epoch_ != Epoch::none || failure; });
@@ -93,6 +95,26 @@ TEST_F(LocalLogTest, ReplaysWhatTheStoreLacks) {
   Life(folder, 0).append({"one", "two", "three"});
   Life(folder, 3).append({"four"});
   EXPECT_THAT(Life(folder, 3).heard, ElementsAre("four"));
+}
+
+TEST_F(LocalLogTest, KeepsEntriesForAReaderAcrossRestartsWithinItsBudget) {
+  Life(folder, 0).append({"one"});
+  Life(folder, 1, 1).append({"two", "three", "four"});
+  Life(folder, 4, 1).append({"five"});
+  {
+    Life life(folder, 5, 1);
+    EXPECT_EQ(life.log().read(0, kMiB).error().code, ESTALE);
+    EXPECT_THAT(*life.log().read(1, 1), ElementsAre("two"));
+    EXPECT_THAT(*life.log().read(2, kMiB), ElementsAre("three", "four"));
+    EXPECT_THAT(*life.log().read(3, kMiB), ElementsAre("four"));
+    EXPECT_THAT(*life.log().read(4, kMiB), ElementsAre("five"));
+    EXPECT_THAT(*life.log().read(5, kMiB), ElementsAre());
+    life.append({"six"});
+    EXPECT_THAT(*life.log().read(5, kMiB), ElementsAre("six"));
+    flip("2.log", "three");
+    EXPECT_EQ(life.log().read(2, kMiB).error().code, ESTALE);
+  }
+  EXPECT_EQ(Life(folder, 6, 1, 10).log().read(1, kMiB).error().code, ESTALE);
 }
 
 TEST_F(LocalLogTest, EntriesShareAnFsync) {

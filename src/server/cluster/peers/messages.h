@@ -84,6 +84,9 @@ struct Report {
   bool is_leaving = false;           // see AskReport::is_to_leave
   std::optional<Recovery> recovery;  // of its store, for a log that is to be founded on it
 
+  std::optional<Position> kept_after;  // these two are from Log::keep_after()
+  uint64_t kept_budget = 0;
+
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
   bool holds(Position position) const {
@@ -100,7 +103,7 @@ struct Report {
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
   AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps, founding_id, has_no_past, opened_at,
                      store_foundings, copying_from, has_full_volume, has_spent_reserve,
-                     has_hung_disk, is_leaving, recovery)
+                     has_hung_disk, is_leaving, recovery, kept_after, kept_budget)
 };
 
 struct Nothing {
