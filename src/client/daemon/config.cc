@@ -51,6 +51,8 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
     if (!path.starts_with('/') && !path.starts_with("~/"))
       file->reject("private_folders", "must each begin with / or ~/");
   }
+  file->read("private_tmp", config.private_tmp);
+  file->read("shares_java_counters", config.shares_java_counters);
   file->read("plain_programs", config.plain_programs);
   size_t listed_bytes = 0;
   for (const std::string& name : config.plain_programs) {

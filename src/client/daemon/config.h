@@ -50,6 +50,12 @@ struct ClientConfig {
   // None by default. JobOptions::private_folders, in run/supervisor/start/options.h, says why, what
   // they gain and when to name one. See journal/backdating.md.
   std::vector<std::string> private_folders;
+  // Off by default: JobOptions::private_tmp says what it gains, and when to turn it on.
+  bool private_tmp = false;
+  // Lets a JVM in a job map its counters, which gains that `jps` and `jstat` find it. It is off
+  // since each store to them then waits for the JVM's guesses. Turn it on if you use those tools.
+  // See journal/fewer-turns-on-local-disk.md.
+  bool shares_java_counters = false;
   bool read_only = false;         // neither the mount nor a job may change the share
   std::string mount;              // where the share appears
   uint64_t user_cache_bytes = 0;  // on a shared host, what each user has besides `cache_bytes`

@@ -264,7 +264,9 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .has_no_holds = !clock_keeps_running_,
                           .exit_ticket = ExitTable::exit_file() ? ticket : 0,
                           .cluster = link.cluster(),
-                          .has_gone_back = engine_.has_gone_back()});
+                          .has_gone_back = engine_.has_gone_back(),
+                          .private_tmp = private_tmp_,
+                          .shares_java_counters = shares_java_counters_});
     share_undo();
     send(*job, InoRange{numbers->first + 1, numbers->count - 1});
     const auto pass_on = [this, job](const ToJob& warning) { send(*job, warning); };

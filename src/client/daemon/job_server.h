@@ -39,6 +39,8 @@ class JobServer {
         is_read_only_(config.read_only),
         private_folders_(config.private_folders),
         plain_programs_(config.plain_programs),
+        private_tmp_(config.private_tmp),
+        shares_java_counters_(config.shares_java_counters),
         history_(config.folder + "/history"),
         notes_(config.notes_folder()),
         local_user_(config.guest ? config.guest->uid : ::geteuid()),
@@ -200,6 +202,7 @@ class JobServer {
   const uint64_t max_undo_;
   const bool clock_keeps_running_, is_read_only_;
   const std::vector<std::string> private_folders_, plain_programs_;
+  const bool private_tmp_, shares_java_counters_;
   AccessHistory history_;
   JobNotes notes_;
   const uid_t local_user_;

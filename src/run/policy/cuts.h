@@ -36,6 +36,7 @@ class CutTimer {
     // What is rewritten or removed before the batch closes need not be sent.
     bool is_rewritten_behind_another = false;  // so it could not be confirmed yet anyway
     bool may_shrink = false;                   // and it holds no output
+    Time dearest_fork = 0;  // of a large process since the last boundary, with the faults after it
   };
   struct Cut {
     uint64_t processes_born = 0;      // in the batch
@@ -49,6 +50,7 @@ class CutTimer {
   // Whether the open batch, which is not empty, should be closed now.
   bool is_due(Time now, Time round_trip, const OpenBatch& batch) {
     if (due_since_ == 0) due_since_ = now;
+    dearest_fork_ = batch.dearest_fork;
     lingers_until_ = lingers(now, batch) ? now + kLingerStep : 0;
     return put_off_since_ || now >= deadline(round_trip, batch.is_urgent);
   }
@@ -69,6 +71,7 @@ class CutTimer {
         cut.processes_born >= static_cast<uint64_t>(now - last_cut_) / kSpawnGap;
     if (!spawns_fast || failed_at_ > last_cut_ || cut.is_short_of_room) stride_since_ = now;
     dearest_checkpoint_ = std::max(cut.dearest_checkpoint, dearest_checkpoint_ / 2);
+    dearest_fork_ = 0;
     last_cut_ = now;
     note_empty();
   }
@@ -78,6 +81,7 @@ class CutTimer {
  private:
   static constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
   static constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
+  static constexpr Time kLongestGapForFork = 1900 * kMillisecond;  // see longest_service()
   static constexpr Time kLongestLinger = kSecond, kLingerStep = 10 * kMillisecond;
 
   static constexpr Time kCalmAfterFailure = 5 * kSecond;
@@ -91,7 +95,10 @@ class CutTimer {
     const Time for_stride = policies_.has(Policy::stride) ? (last_cut_ - stride_since_) / 4 : 0;
     const Time mebibytes = policies_.has(Policy::large_gap) ? dearest_checkpoint_ / kMiB : 0;
     const Time for_large = 20 * kCheckpointTimePerMiB * mebibytes;
-    return std::max(for_link, std::min(std::max(for_stride, for_large), kLongestGap));
+    // A simulator that copies a gigabyte after each fork would do little else within 150 ms.
+    const Time for_copying = policies_.has(Policy::large_gap) ? 6 * dearest_fork_ : 0;
+    return std::max({for_link, std::min(std::max(for_stride, for_large), kLongestGap),
+                     std::min(for_copying, kLongestGapForFork)});
   }
 
   bool lingers(Time now, const OpenBatch& batch) const {
@@ -109,6 +116,7 @@ class CutTimer {
   Time put_off_until_ = 0;
   Time lingers_until_ = 0;
   uint64_t dearest_checkpoint_ = 0;
+  Time dearest_fork_ = 0;
 };
 
 }  // namespace ahead::run

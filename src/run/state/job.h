@@ -120,8 +120,11 @@ struct Settings {
   Policies policies;
   bool patches_code;
   bool is_shell;
-  bool has_no_holds;       // see JobWelcome
-  bool checks_invariants;  // the dear ones, under --chaos: see supervisor/undo/invariants.h
+  bool explains;              // --explain
+  bool shares_java_counters;  // see runtime/syscalls/named_mappings.cc
+  bool has_private_tmp;       // see runtime/vfs/private_tmp.h
+  bool has_no_holds;          // see JobWelcome
+  bool checks_invariants;     // the dear ones, under --chaos: see supervisor/undo/invariants.h
   uint64_t index_bytes;
   LeaseReader lease_reader;  // 0 if the job may not use read leases
   uint64_t signal_mask;      // for the first program
@@ -136,6 +139,10 @@ struct Settings {
   // The folders that the user has declared private. Each path is free of links and dots, and ends
   // in a zero byte.
   Path declared_folders;
+  // With `has_private_tmp`: the folder by its shown path, and the names in the machine's /tmp that
+  // stay in reach, each followed by a slash.
+  Path private_tmp, public_tmp_names;
+  FileId private_tmp_id;
   Path mount;
   Path segments;
   bool is_cache_noexec;  // their file system is mounted so
@@ -243,6 +250,7 @@ struct Job {
   uint64_t checkpoint_bytes;
   uint64_t open_checkpoint_bytes;
   uint64_t dearest_checkpoint;  // of those that the last batch boundary has made necessary
+  Time dearest_fork;            // likewise, of a large process, with the faults after it
   List<Description> unheld;
   List<Poller> pollers;
   List<Pipe> channels;  // FIFOs, terminals, and whatever the supervisor has been asked to turn real

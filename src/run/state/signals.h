@@ -60,7 +60,8 @@ constexpr int unfinished(int serial) { return static_cast<int>(serial | ~kSerial
 inline bool from_outside(const siginfo_t& info, pid_t real_pid) {
   const uint64_t bit = bit_of(info.si_signo);
   if (info.si_signo == SIGCHLD || (bit & kFaults && info.si_code > 0)) return false;
-  if (info.si_code == SI_TIMER || (bit & kTimerSignals && info.si_code == SI_KERNEL)) return false;
+  if (info.si_code == SI_TIMER) return false;
+  if (bit & (kTimerSignals | bit_of(SIGXCPU)) && info.si_code == SI_KERNEL) return false;
   return is_serial(info.si_errno) || info.si_code > 0 || info.si_pid != real_pid;
 }
 

@@ -145,6 +145,17 @@ std::string hint(const Account& account) {
                        "for --private\n");
 }
 
+// This is no wait, but the processes' own time.
+std::string cost_of_checkpoints(const Account& account) {
+  if (account.fork_time == 0) return {};
+  const std::string copying =
+      account.copy_time == 0 ? ""
+                             : concat(", and large processes at least ", spelled(account.copy_time),
+                                      " on copying pages after them");
+  return concat("ahead: together they spent ", spelled(account.fork_time), " on the forks for ",
+                format_count(account.checkpoints, "checkpoint"), copying, "\n");
+}
+
 std::string explanation(const Account& account) {
   std::string text =
       concat("ahead: ", spelled(account.end - account.start), " in all, of which the last ",
@@ -154,6 +165,7 @@ std::string explanation(const Account& account) {
   text += account.is_part ? "; these figures include the job's other commands of that time\n"
                           : concat("; ", format_size(account.bytes_sent), " sent, ",
                                    format_size(account.bytes_received), " received\n");
+  text += cost_of_checkpoints(account);
   std::multimap<Time, std::string, std::greater<>> longest;
   for (const auto& [reason, wait] : account.waits) longest.emplace(wait.total, reason);
   for (const auto& [time, reason] : longest) {
@@ -201,6 +213,7 @@ void Account::read_counters() {
   batches_with_output = job().copied.batches_in_step;
   checkpoints = job().statistics.checkpoints;
   checkpoint_forks = checkpoints - job().statistics.forks_spared;
+  fork_time = job().statistics.fork_time, copy_time = job().statistics.copy_time;
   peak_undo_bytes = job().statistics.peak_undo_bytes;
   for (const Waits::Reason& reason : job().statistics.waits.reasons) {
     if (reason.total) waits[reason.name] = {reason.total, reason.program, reason.file};
@@ -217,6 +230,7 @@ Account Account::since(const Account& earlier) const {
         &Account::rollback_count, &Account::batches, &Account::barriers,
         &Account::batches_with_output, &Account::rechecks, &Account::late_batches})
     part.*count -= earlier.*count;
+  part.fork_time -= earlier.fork_time, part.copy_time -= earlier.copy_time;
   for (const auto& [reason, wait] : earlier.waits) part.waits[reason].total -= wait.total;
   for (const auto& [folder, count] : earlier.changed_folders) part.changed_folders[folder] -= count;
   std::erase_if(part.waits, [](const auto& one) { return one.second.total <= 0; });

@@ -56,6 +56,7 @@ struct Account {
   uint64_t wrong_guesses = 0;
   uint64_t checkpoints = 0;
   uint64_t checkpoint_forks = 0;
+  Time fork_time = 0, copy_time = 0;  // see Statistics
   uint64_t processes = 0;
   uint64_t processes_rolled_back = 0;
   uint64_t rollback_count = 0;

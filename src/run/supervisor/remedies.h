@@ -1,10 +1,12 @@
-// What a user can do about each kind of wait that --explain lists.
+// What `--explain` says of each wait: what it was for, and what the user can do about it. Every
+// remedy is applied by a case of tests/system/jobs/test_remedies.py. A wait that has none says so.
 #pragma once
 
-#include <string_view>
+#include <string>
 
 namespace ahead::run {
 
-std::string_view remedy_for(std::string_view reason);
+// `reason` is as the runtime names it. The answer goes by the longest wait for it.
+std::string remedy_for(std::string_view reason);
 
 }  // namespace ahead::run

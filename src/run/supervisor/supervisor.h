@@ -21,6 +21,7 @@
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/notice.h"
 #include "run/supervisor/terminal/hang_up.h"
+#include "run/supervisor/undo/processor_limits.h"
 
 namespace ahead::run {
 
@@ -86,6 +87,7 @@ class Supervisor {
   DyingProcesses dying_;
   HugePages huge_pages_{Fd(kIndexFd)};
   DeclaredFolders declared_{options_.private_folders};
+  ProcessorLimits processor_limits_;
   Outside outside_;
   Releaser releaser_;
   Pipeline pipeline_;

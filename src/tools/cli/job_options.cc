@@ -66,6 +66,8 @@ std::vector<JobOption> job_options() {
        set_patience},
       {"--private FOLDER...",
        "Declare that only jobs use this local folder, such as a tool's cache", add_private_folder},
+      {"--private-tmp", "Give the job a /tmp of its own, where scratch files cost no round trips",
+       set_flag<&JobOptions::private_tmp>},
       {"--stats FILE", "Write the job's figures as JSON when it ends",
        set_file<&JobOptions::stats_file>},
       {"--explain", "End by saying where the time went, and what caused each rollback",

@@ -81,11 +81,12 @@ struct JobWelcome {
   uint64_t exit_ticket = 0;
   ClusterId cluster{};
   bool has_gone_back = false;  // some volume has lost changes that an earlier daemon had seen
+  bool private_tmp = false, shares_java_counters = false;  // from the client's configuration
 
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
                plain_programs, user_namespace, clock, lease_reader, boot_time)
   AHEAD_ADDED_FIELDS(groups_generation, unused_1, unused_2, exit_ticket, cluster, has_gone_back,
-                     has_no_holds)
+                     has_no_holds, private_tmp, shares_java_counters)
 };
 
 // The job has a guarded $TMPDIR at this place: see wire/local/temp_folder.h. If it leaves it so,

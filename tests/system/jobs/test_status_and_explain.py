@@ -70,7 +70,7 @@ def test_a_wait_is_explained_by_its_program_its_file_and_a_remedy(lab):
     office = lab.client("office", "50ms")
     job = office.start(f"ls; {HALT}; : >new; mkfifo '{lab.scratch}/two\nlines'", "--explain", stdin=subprocess.PIPE)
     errors = run_ahead(office, job).finish().errors
-    assert f'for mknod on local disk\nahead: (longest in "mkfifo" at "{lab.scratch}/two\\nlines"; keep it on the share' in errors, errors
+    assert f'for mknod on local disk\nahead: (longest in "mkfifo" at "{lab.scratch}/two\\nlines"; outsiders can see /tmp' in errors, errors
 
 
 @pytest.mark.parametrize("chaos", ["0", "50"])

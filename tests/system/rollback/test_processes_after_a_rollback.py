@@ -34,10 +34,8 @@ def test_opening_dev_stdout_gives_a_pipe_flags_of_its_own(lab, way):
 
 @pytest.mark.parametrize("option", ["-t", "-St", "control"])
 def test_the_processor_time_of_a_wrong_guess_does_not_kill_the_true_run(lab, option):
-    """P3, P4. Under `ulimit -t`, a process that spins because of a stale value reaches its limit while the link is down. It is
-    rolled back, and then killed by that SIGKILL or SIGXCPU all the same, though the true run needs a millisecond.
-
-    The kernel's signal counts as an outsider's, and is delivered again (is_own_doing(), from_outside())."""
+    """P3, P4. Under `ulimit -t`, a process that spins because of a stale value reaches its limit while the link is down. The
+    rollback takes that SIGKILL or SIGXCPU back, and the true run needs a millisecond."""
     limit = "" if option == "control" else f"ulimit {option} 1"
     job = after_a_guess(lab, f"""{PAUSE}; ({limit}
                                  read v <header; until [ $v = {NEW} ]; do :; done; echo $v)""", "wrong", seconds=5)

@@ -31,19 +31,24 @@ bool controls_a_terminal() {
          OwnedFd(open_own("/dev/tty", O_RDONLY | O_NONBLOCK)).get() >= 0;
 }
 
-bool could_be_cloned() {
+CloneObstacle find_obstacle() {
+  using enum CloneObstacle;
   const Program& mine = program();
-  return !mine.unclonable && !mine.needs_real_process && !holds_local_locks() &&
-         !mine.borrows_memory && mine.calls_outside == 0 && !thread().cautious &&
-         !controls_a_terminal() && !job().processes.are_pids_scarce() &&
-         job().processes.relays.has_room_for(process()) && !has_processor_time_limit() &&
-         !timer_signals_could_pile_up();
+  if (mine.unclonable != none) return mine.unclonable;
+  if (mine.kept_by_kernel() != none) return mine.kept_by_kernel();
+  if (holds_local_locks()) return lock_in_kernel;
+  if (mine.borrows_memory) return vfork_child;
+  if (mine.calls_outside > 0) return thread_in_outside_call;
+  if (thread().cautious) return contended_call;
+  if (controls_a_terminal()) return controlling_terminal;
+  if (job().processes.are_pids_scarce()) return scarce_pids;
+  if (!job().processes.relays.has_room_for(process())) return many_rollbacks;
+  if (timer_signals_could_pile_up()) return timer;
+  if (mapping_summary().has_real_share_files) return mapped_share_file;
+  return mapping_summary().shows_stores && is_pinned() ? pinned_memory : none;
 }
 
-bool can_be_cloned() {
-  if (!could_be_cloned() || mapping_summary().has_real_share_files) return false;
-  return !mapping_summary().shows_stores || !is_pinned();
-}
+bool can_be_cloned() { return find_obstacle() == CloneObstacle::none; }
 
 // What a clone does not inherit: timers, processor time, and what is kept in the job's memory.
 class Uninherited {
@@ -90,7 +95,8 @@ bool clone_into(Checkpoint& checkpoint) {
   AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
   Uninherited state;
   // Freezing looks at the pending signals, and may find one that forbids a clone.
-  const bool may_clone = freeze_other_threads() && !program().needs_real_process &&
+  const bool may_clone = freeze_other_threads() &&
+                         program().kept_by_kernel() == CloneObstacle::none &&
                          could_revive_threads() && state.is_current();
   const long pid = may_clone ? clone_for(checkpoint.pid) : -EAGAIN;
   if (pid == 0) {
@@ -149,19 +155,29 @@ uint64_t page_tables_of(const Footprint& memory) {
   return std::max(memory.page_tables, page_table_bytes(memory.bytes));
 }
 
+bool fits_under_cap(const Footprint& memory) {
+  const uint64_t cap = job().settings.max_undo;
+  return is_metered(memory.bytes, cap) ? page_tables_of(memory) <= cap / 4
+                                       : memory.whole_cost() <= cap / 2;
+}
+
+Time copying_time(const Footprint& memory) {
+  return program().fork_history.copying_time(memory.bytes, memory.faults, memory.system_time);
+}
+
 // Whether the process's size allows a clone, and one is better than a wait.
 bool is_worth_cloning(const Footprint& memory) {
   constexpr Time kLull = 2 * kSecond;
   const uint64_t cap = job().settings.max_undo;
-  if (!is_metered(memory.bytes, cap)) return memory.whole_cost() <= cap / 2;
+  if (!fits_under_cap(memory)) return false;
+  if (!is_metered(memory.bytes, cap)) return true;
   ForkHistory& history = program().fork_history;
   const Time now = read_clock();
   const uint64_t guesses = count_guesses();
   if (now - std::exchange(history.last_asked, now) > kLull + job().round_trip ||
       guesses < history.guesses)
-    history.guesses = guesses, history.waits = 0;
-  return page_tables_of(memory) <= cap / 4 &&
-         history.fork_pays(memory.bytes, memory.faults, guesses, job().round_trip);
+    history.guesses = guesses, history.waits = 0, history.fruitless_forks = 0;
+  return history.fork_pays(memory.bytes, copying_time(memory), guesses, job().round_trip);
 }
 
 Checkpoint* reserve_metered_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
@@ -174,9 +190,11 @@ Checkpoint* reserve_metered_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
     last->meter(added->real_faults, memory.bytes);
   job().dearest_checkpoint = std::max(job().dearest_checkpoint, memory.bytes);
   job().has_metered_checkpoints = job().wakeups.supervisor = true;
-  program().fork_history.faults = memory.faults;
-  program().fork_history.guesses = count_guesses();
-  program().fork_history.waits = 0;
+  ForkHistory& history = program().fork_history;
+  const Time copying = copying_time(memory);
+  job().statistics.copy_time += copying;
+  job().dearest_fork = std::max(job().dearest_fork, history.next_cost(memory.bytes, copying));
+  history.note_fork(memory.faults, memory.system_time, count_guesses());
   return added;
 }
 
@@ -203,10 +221,12 @@ bool has_most_checkpoints() REQUIRES_JOB_LOCK {
 
 bool complete(Checkpoint& checkpoint) {
   const Time start = checkpoint.metered_bytes ? read_clock(CLOCK_THREAD_CPUTIME_ID) : 0;
+  const Time began = read_clock();
   const pid_t before = program().real_pid;
   if (clone_into(checkpoint)) {
-    if (start && program().real_pid == before)
-      program().fork_history.fork_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - start;
+    if (program().real_pid != before) return true;
+    job().statistics.fork_time += read_clock() - began;
+    if (start) program().fork_history.fork_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - start;
     return true;
   }
   const JobLock lock;
@@ -253,8 +273,17 @@ long take_checkpoint() {
   if (await_checkpoint_from_parent()) return 0;
   if (yield_to_outside_calls()) return kRestart;
   stop_lock_free_stats();
-  if (close_for_checkpoint() && can_be_cloned()) {
+  const bool is_closed = close_for_checkpoint();
+  auto& without = thread().stall.without_checkpoint = {find_obstacle()};
+  if (without.obstacle == CloneObstacle::none && !is_closed)
+    without.obstacle = CloneObstacle::pinned_memory;
+  for (const Mapping& mapping : all_mappings()) {
+    if (mapping.is_on_mount()) without.mapped = mapping.ino;
+  }
+  if (without.obstacle == CloneObstacle::none) {
     const Footprint memory = footprint();
+    without = {fits_under_cap(memory) ? CloneObstacle::fork_is_dearer : CloneObstacle::over_the_cap,
+               memory.bytes};
     Checkpoint* checkpoint = nullptr;
     if (is_worth_cloning(memory)) {
       AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
@@ -264,6 +293,7 @@ long take_checkpoint() {
                                                     : "the cap on unconfirmed state");
       }));
       const pid_t before = program().real_pid;
+      without.obstacle = CloneObstacle::fork_failed;
       // What the call had found out so far, such as that a fact was not contended, may be why we
       // are back.
       if (complete(*checkpoint)) return program().real_pid == before ? 0 : kRestart;

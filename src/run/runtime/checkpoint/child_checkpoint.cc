@@ -14,7 +14,8 @@ constexpr Time kLongestWait = kMillisecond;
 // A bare fork copies all that matters of it, and outsiders cannot tell that a clone lives.
 bool is_plain() {
   const Program& mine = program();
-  return !mine.unclonable && !mine.borrows_memory && !mine.is_threaded() && !touches_outside();
+  return mine.unclonable == CloneObstacle::none && !mine.borrows_memory && !mine.is_threaded() &&
+         !touches_outside();
 }
 
 }  // namespace
@@ -24,8 +25,7 @@ Checkpoint* reserve_child_checkpoint(Process& child, uint64_t bytes) {
   child.is_copy_of_parent = true;
   child.child_checkpoints_due = due;
   if (due == 0 || !is_plain() || job().processes.are_pids_scarce() ||
-      !parent_makes_checkpoint(job().settings.policies, job().has_spare_cores, bytes) ||
-      has_processor_time_limit())
+      !parent_makes_checkpoint(job().settings.policies, job().has_spare_cores, bytes))
     return nullptr;
   due--;
   Checkpoint* checkpoint = reserve_checkpoint(child, bytes + kProcessCost);

@@ -78,7 +78,7 @@ bool holds_nothing_outside(int program_fd) {
 bool KernelState::read(int program_fd) {
   const Program& mine = program();
   if (mine.has_interval_timers || mine.took_local_locks || mine.leads_session ||
-      mine.needs_real_process || mine.owned_terminal || touches_outside() ||
+      mine.kept_by_kernel() != CloneObstacle::none || mine.owned_terminal || touches_outside() ||
       mine.descriptor_end > kFirstHiddenFd || has_unknown_descriptors())
     return false;
   add(mine.untracked_state_tag, mine.umask, mine.ignored, mine.ignored_on_a_guess);

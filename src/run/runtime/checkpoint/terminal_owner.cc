@@ -21,7 +21,7 @@ bool has_working_relay() {
 int take_terminal_back() {
   const int fd = std::exchange(program().owned_terminal, std::nullopt).value_or(-1);
   if (fd < 0) return -1;
-  program().needs_real_process = true;
+  program().needs_real_process = CloneObstacle::signal_owner;
   const long owner = sys(SYS_fcntl, fd, F_GETOWN);  // 0 once it has died
   if (!is_terminal(fd) || (owner != 0 && owner != process().pid)) return -1;
   sys(SYS_fcntl, fd, F_SETOWN, program().real_pid);

@@ -124,8 +124,9 @@ long sys_timer_create(clockid_t clock, const sigevent* given, int* id) {
   const int signal = event.sigev_notify == SIGEV_NONE ? 0 : event.sigev_signo;
   if (signal) process().raised |= bit_of(signal);
   // A number is skipped after a failure, and numbers go on through execve.
-  mine.unclonable |= !saved || static_cast<size_t>(*id) != mine.timer_count;
-  if (!mine.unclonable)
+  if (!saved || static_cast<size_t>(*id) != mine.timer_count)
+    mine.unclonable = CloneObstacle::timer;
+  if (mine.unclonable == CloneObstacle::none)
     mine.timers[mine.timer_count++] = {clock, signal, event.sigev_value, thread};
   return 0;
 }

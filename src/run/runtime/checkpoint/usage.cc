@@ -78,7 +78,8 @@ Footprint footprint() {
     const Footprint now = measure(faults);
     counted = {now.bytes, now.page_tables, faults};
   }
-  return {counted.bytes + (faults - counted.faults) * kPage, faults, counted.page_tables};
+  return {counted.bytes + (faults - counted.faults) * kPage, faults, counted.page_tables,
+          to_time(usage.ru_stime)};
 }
 
 void add_usage(rusage& sum, const rusage& more) {
@@ -131,12 +132,6 @@ long sys_times(tms* times) {
   AHEAD_PASS(give_if_wanted(times, {ticks(own.ru_utime), ticks(own.ru_stime),
                                     ticks(children.ru_utime), ticks(children.ru_stime)}));
   return sys(SYS_times, 0);
-}
-
-bool has_processor_time_limit() {
-  rlimit limit{};
-  sys(SYS_getrlimit, RLIMIT_CPU, &limit);
-  return limit.rlim_cur != RLIM_INFINITY;
 }
 
 }  // namespace ahead::run

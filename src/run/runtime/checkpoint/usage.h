@@ -21,6 +21,7 @@ struct Footprint {
   uint64_t bytes = 0;   // what a clone comes to cost if the process goes on to dirty every page
   uint64_t faults = 0;  // so far
   uint64_t page_tables = 0;  // in bytes, which a clone costs from the start
+  Time system_time = 0;      // so far
 };
 Footprint footprint();
 
@@ -29,9 +30,5 @@ clockid_t real_clock(clockid_t clock);
 long sys_clock_gettime(clockid_t clock, timespec* time);
 long sys_getrusage(int who, rusage* usage);
 long sys_times(tms* times);
-
-// Under `ulimit -t`, a wrong guess that spins would earn a signal that the true run must not get,
-// and which cannot be told from an outsider's. So such a process takes no checkpoints, and waits.
-bool has_processor_time_limit();
 
 }  // namespace ahead::run

@@ -48,6 +48,11 @@ struct Interest {
   uint64_t reported;  // Pipe::changes, at the last edge
 };
 
+// Of a process's steps with SEM_UNDO on one semaphore: see syscalls/semaphores.h.
+struct SemaphoreSum {
+  int set, number, sum;
+};
+
 // What lasts through execve.
 struct ExecPersistentState {
   // What fork does not pass on.
@@ -55,6 +60,13 @@ struct ExecPersistentState {
   // After a call that may have changed something that the kernel keeps for the process, and that
   // checkpoint/kernel_state.h does not ask for.
   void note_untracked_state();
+  // `needs_real_process`, or what stands in a clone's way only for now.
+  CloneObstacle kept_by_kernel() const {
+    for (const SemaphoreSum& one : semaphore_sums) {
+      if (one.sum != 0) return CloneObstacle::semaphore_to_undo;
+    }
+    return needs_real_process;
+  }
 
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
   ProcName cwd_in_proc;
@@ -64,10 +76,12 @@ struct ExecPersistentState {
   bool took_local_locks = false;
   bool has_interval_timers = false;
   bool leads_session = false;
-  bool needs_real_process = false;    // the kernel keeps something for it that no clone would have
-  std::optional<int> owned_terminal;  // see checkpoint/terminal_owner.h
-  bool shows_cwd = false;             // see vfs/cwd.h
-  bool stops_itself = false;          // see kernel/job_control.h
+  // The kernel keeps something for it that no clone would have.
+  CloneObstacle needs_real_process{};
+  SemaphoreSum semaphore_sums[4] = {};
+  std::optional<int> owned_terminal;         // see checkpoint/terminal_owner.h
+  bool shows_cwd = false;                    // see vfs/cwd.h
+  bool stops_itself = false;                 // see kernel/job_control.h
   bool asked_for_no_new_privileges = false;  // the kernel cannot tell: the filter needs that too
   bool traps_all_memory_calls = false;       // see mm/table.h
   bool touches_outside = false;              // outsiders can tell when its descriptors close
@@ -109,7 +123,7 @@ struct SpawnInheritedState : ExecPersistentState {
   bool forked_lately;              // and has not slept since
   int calls_outside;               // of other threads, whose results a rollback would lose
   bool borrows_memory;             // a vfork child
-  bool unclonable;                 // it has something that a clone would not get right
+  CloneObstacle unclonable;        // it has something that a clone would not get right
   bool has_system_v_memory;        // which is in no table, and is never protected
   bool leaves_at_exec;             // see kInsideJobCall
   MappingTable* mappings;          // null until it has one: see mm/table.h

@@ -1,7 +1,5 @@
 #include "run/runtime/kernel/stall.h"
 
-#include <sys/prctl.h>
-
 #include <linux/futex.h>
 #include "run/runtime/kernel/pointers.h"
 
@@ -11,6 +9,7 @@
 #include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/upcalls.h"
+#include "run/runtime/kernel/wait_subject.h"
 
 namespace ahead::run {
 
@@ -23,39 +22,13 @@ constexpr Time kPatienceWithSignals = 150 * kMillisecond;
 // After one lost wait. It covers a round trip on all but the worst links.
 constexpr Time kFirstPatienceWithThreads = 250 * kMillisecond;
 constexpr uint8_t kMostLostWaits = 8;
-
-// Empty unless the call has a path, or a descriptor whose file the kernel knows.
-std::string_view file_of_call(Path& room) {
-  constexpr long kOnDescriptors[] = {SYS_read,   SYS_write,      SYS_pread64,    SYS_pwrite64,
-                                     SYS_writev, SYS_fstat,      SYS_newfstatat, SYS_statx,
-                                     SYS_close,  SYS_fcntl,      SYS_flock,      SYS_fsync,
-                                     SYS_ioctl,  SYS_getdents64, SYS_ftruncate,  SYS_fallocate};
-  const auto& subject = thread().stall.subject;
-  // One of the runtime's own lay on its stack, which a call that has yielded has left.
-  const bool is_programs =
-      subject.path && std::ranges::count(subject.arguments, as_word(subject.path)) > 0;
-  const std::string_view path = is_programs ? steady_text(subject.path, room).value_or("") : "";
-  const auto fd = static_cast<int>(subject.arguments[0]);
-  if (!path.empty() || std::ranges::count(kOnDescriptors, subject.call) == 0 ||
-      descriptor(fd).kind == Descriptor::Kind::share)
-    return path;
-  room.assign("/proc/thread-self/fd/"), room.append(Decimal(fd));
-  return {room.bytes,
-          static_cast<size_t>(std::max(0L, sys(SYS_readlink, room.c_str(), room.bytes, kMaxPath)))};
-}
-
-[[gnu::noinline]] void note_longest(Waits::Reason& reason, Time waited) {
-  Path room;
-  const std::string_view file = file_of_call(room);
-  char name[sizeof reason.program] = {};
-  sys(SYS_prctl, PR_GET_NAME, name);
-  reason.note_longest(waited, name, file);
-}
+// For a Need that `is_brief`, whose end nobody announces.
+constexpr timespec kBriefWait = to_span(4 * kMillisecond);
 
 void count_wait(Waits::Reason& reason, Time start) {
   const Time waited = read_clock() - start;
   reason.total += waited;
-  if (waited > reason.longest) note_longest(reason, waited);
+  if (waited > reason.longest) note_longest_wait(reason, waited);
 }
 
 // Shows the wait in `ahead status` and counts it for `--explain`.
@@ -165,8 +138,8 @@ void finish_wait(const Need need) {
   const AccountedWait accounted(need.reason);
   const Position released = job().journal.released;
   for (EventCount::Ticket ticket; !is_met(need, ticket);) {
-    const long slept =
-        sleep_in(syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
+    const long slept = sleep_in(syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value,
+                                             need.is_brief ? &kBriefWait : &kLookAgain));
     // Not all that a call waits for is announced.
     const bool looks_again = slept == -ETIMEDOUT && need.until == 0;
     if (thread().interrupted || looks_again) break;
@@ -204,7 +177,7 @@ long stall(EventCount::Ticket ticket, const char* reason, bool is_brief) {
     if (handled && left_for_signals > 0) longest = left_for_signals;
     if (yields && mine.is_threaded() && left_for_threads > 0)
       longest = std::min(longest, left_for_threads);
-    if (is_brief) longest = std::min(longest, 4 * kMillisecond);
+    if (is_brief) longest = std::min(longest, to_time(kBriefWait));
     const uint64_t wanted = (left_for_signals > 0 ? 0 : handled) | endings_that_need_no_care();
     gives_way = !mine.ending_signal && sleep_until(ticket, longest, wanted) && yields;
   }

@@ -71,9 +71,14 @@ struct Stall {
   Need need;                // at which it yielded
   // For --explain.
   struct {
-    long call, arguments[4];
+    long call, arguments[5];
     const char* path;  // the last that the call has resolved; it may have gone since
   } subject;
+  struct {
+    CloneObstacle obstacle;
+    uint64_t process_bytes;
+    Ino mapped;
+  } without_checkpoint;  // why the thread's last try at one failed
 };
 
 struct Thread {

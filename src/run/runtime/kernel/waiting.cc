@@ -228,7 +228,7 @@ long await_verdict() {
     Process& me = actor();
     me.expire_checkpoint();
     if (me.call_failed.exchange(false)) return kRestart;
-    return me.speculative() ? need_progress("a process that cannot be checkpointed") : 0;
+    return me.speculative() ? need_progress(kWithoutCheckpoint.data()) : 0;
   });
   thread().awaits_verdict = false;
   return verdict;

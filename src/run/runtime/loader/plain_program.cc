@@ -20,6 +20,7 @@
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/private_tmp.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
@@ -87,6 +88,19 @@ bool is_named_in(const char* const* arguments, std::string_view path) {
     if (std::string_view(*arguments).find(path) != path.npos) return true;
   }
   return false;
+}
+
+// The kernel would show a plain program the machine's /tmp, and so another file or none.
+bool is_given_private_tmp(const Launch& launch, const char* const* arguments) {
+  for (; *arguments; arguments++) {
+    const std::string_view text = *arguments;
+    for (size_t at = 0; (at = text.find(kTmp, at)) != text.npos; at++) {
+      const bool begins_path =
+          at == 0 || std::string_view("= :<>'\"").find(text[at - 1]) != text.npos;
+      if (begins_path && names_private_tmp(text.substr(at))) return true;
+    }
+  }
+  return names_private_tmp(launch.name.text());
 }
 
 // A plain program is an outsider in $TMPDIR. Most never go there, and builds are slower once the
@@ -294,6 +308,8 @@ void take_over_locks() {
 
 void leave_job(const Launch& launch, const InitialStack& stack) {
   if (launch.program_fd >= 0) close_program(launch.program_fd);
+  if (is_given_private_tmp(launch, stack.arguments))
+    give_up(launch, "it would not see the job's private /tmp. Write $AHEAD_TMP in place of /tmp");
   Request request{};
   if (retry_on_restart([&] { return become_real(launch.plain, stack.arguments, request.cwd); }) < 0)
     give_up(launch, "one of its open files cannot be opened there");

@@ -40,7 +40,7 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
     program().touches_outside = false;
   // For a clone of a zygote, start_runtime() has just brought this back.
   process().past_usage.resources = program().used_before;
-  if (actor().may_guess() || job().processes.are_pids_scarce() || has_processor_time_limit() ||
+  if (actor().may_guess() || job().processes.are_pids_scarce() ||
       !job().processes.relays.has_room_for(process()))
     return;
   uint64_t pending = 0;

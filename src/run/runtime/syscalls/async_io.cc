@@ -31,7 +31,8 @@ long prepare(const iocb& request) {
 
 long sys_io_setup(const SyscallArgs& call) {
   AHEAD_PASS(wait_until_committed(kReason));
-  program().unclonable = program().touches_outside = true;
+  program().unclonable = CloneObstacle::asynchronous_io;
+  program().touches_outside = true;
   return call_outside(call);
 }
 

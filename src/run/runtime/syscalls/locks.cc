@@ -325,7 +325,7 @@ long FileOps::lock_range(int fd, int command, struct flock* range) const {
   if (fd < program().descriptor_end)
     note_local_lock(descriptor(fd), *range);
   else
-    program().unclonable = true;
+    program().unclonable = CloneObstacle::lock_in_kernel;
   program().took_local_locks = true;
   return 0;
 }

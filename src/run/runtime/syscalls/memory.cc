@@ -533,8 +533,9 @@ long sys_remap_file_pages(const SyscallArgs& call) {
 
 long give_up_cloning(const SyscallArgs& call) {
   const long result = pass(call, "", "giving up checkpoints");
-  if (result >= 0)
-    program().unclonable = program().touches_outside = program().has_system_v_memory = true;
+  AHEAD_PASS(result);
+  program().unclonable = CloneObstacle::system_v_memory;
+  program().touches_outside = program().has_system_v_memory = true;
   return result;
 }
 

@@ -122,7 +122,8 @@ long choose_who_keeps_mutexes() {
   if (!has_been_renamed()) AHEAD_PASS(wait_until_committed("giving up checkpoints"));
   mine.inheriting_mutexes =
       has_been_renamed() ? Program::Mutexes::imitated : Program::Mutexes::kernels;
-  mine.unclonable |= mine.inheriting_mutexes == Program::Mutexes::kernels;
+  if (mine.inheriting_mutexes == Program::Mutexes::kernels)
+    mine.unclonable = CloneObstacle::inheriting_mutex;
   return 0;
 }
 

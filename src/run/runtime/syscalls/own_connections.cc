@@ -172,6 +172,9 @@ long settle_offer(int fd) {
     Pipe* offer = own_pipe(fd);
     if (!offer || offer->nature != Pipe::Nature::offered) return 0;
     Description* listener = find_listener(offer->socket->far.port);
+    // An event loop that has called its own server accepts only once this call has returned.
+    if (listener && listener->holders == 1 && listener->is_held_by(process()))
+      return offer->finish_turning_real(), 0;
     if (listener && read_clock() < offer->socket->offered_until) {
       need_progress("an accept in the job", offer->event_count);
       return thread().need.is_brief = true, kAgain;

@@ -1,7 +1,6 @@
 #include "run/runtime/syscalls/process_ids.h"
 
 #include <linux/capability.h>
-#include <sys/sem.h>
 #include <sys/socket.h>
 
 #include "run/runtime/checkpoint/terminal_owner.h"
@@ -92,17 +91,10 @@ long sys_capset(const SyscallArgs& call) {
 
 long claim_for_real_process(const SyscallArgs& call) {
   const long result = pass(call, "", "giving up checkpoints");
-  program().needs_real_process |= result >= 0;
+  if (result >= 0)
+    program().needs_real_process =
+        call.number == SYS_mq_notify ? CloneObstacle::message_notice : CloneObstacle::locked_memory;
   return result;
-}
-
-long sys_semop(const SyscallArgs& call) {
-  const std::span steps(reinterpret_cast<const sembuf*>(call.arguments[1]),
-                        static_cast<unsigned>(call.arguments[2]));
-  const bool is_undone_at_exit =
-      readable(steps.data(), steps.size()) &&
-      std::ranges::any_of(steps, [](const sembuf& step) { return step.sem_flg & SEM_UNDO; });
-  return is_undone_at_exit ? claim_for_real_process(call) : pass(call, "", "a semaphore");
 }
 
 long sys_clock_getres(clockid_t clock, timespec* resolution) {
@@ -169,7 +161,8 @@ long signal_owner(int fd, int command, long argument) {
   const long result = pass(syscall_args(SYS_fcntl, fd, F_SETOWN_EX, &owner), "f", "fcntl");
   AHEAD_PASS(result);
   if (fd == program().owned_terminal) program().owned_terminal.reset();
-  program().needs_real_process |= is_self && !own_terminal_by_first_pid(fd, owner);
+  if (is_self && !own_terminal_by_first_pid(fd, owner))
+    program().needs_real_process = CloneObstacle::signal_owner;
   return result;
 }
 

@@ -22,7 +22,6 @@ long sys_priority(const SyscallArgs& call);
 // not have: locked memory, a queue's notification, a semaphore with SEM_UNDO. So it takes no more
 // checkpoints.
 long claim_for_real_process(const SyscallArgs& call);
-long sys_semop(const SyscallArgs& call);
 long sys_capset(const SyscallArgs& call);
 long sys_capget(const SyscallArgs& call);
 long sys_clock_getres(clockid_t clock, timespec* resolution);

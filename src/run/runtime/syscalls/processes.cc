@@ -284,7 +284,8 @@ long clone_once(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* chil
 // A rollback must trace the process, to keep its pid and its signals, and ptrace would be refused.
 long prepare_to_be_undumpable() {
   AHEAD_PASS(wait_until_committed("giving up checkpoints"));
-  job().lists_open_files = program().unclonable = true;
+  job().lists_open_files = true;
+  program().unclonable = CloneObstacle::not_dumpable;
   const JobLock lock;
   process().expire_checkpoint();
   return 0;

@@ -30,6 +30,7 @@
 #include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pidfds.h"
 #include "run/runtime/syscalls/process_ids.h"
+#include "run/runtime/syscalls/semaphores.h"
 #include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/syscalls/splice.h"
 

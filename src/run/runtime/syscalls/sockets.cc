@@ -25,6 +25,7 @@
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mount_rule.h"
+#include "run/runtime/vfs/private_tmp.h"
 #include "run/runtime/vfs/streams.h"
 #include "run/state/mount_errors.h"
 
@@ -208,9 +209,13 @@ long sys_memfd_create(const char* name, unsigned flags) {
                         .id = FileId::of(status)});
 }
 
-long sys_bind(const SyscallArgs& call) {
+long sys_bind(const SyscallArgs& given) {
+  SyscallArgs call = given;
   const int fd = static_cast<int>(call.arguments[0]);
-  const auto length = static_cast<socklen_t>(call.arguments[2]);
+  auto length = static_cast<socklen_t>(call.arguments[2]);
+  SocketAddress real;
+  AHEAD_PASS(real.redirect(call.arguments[1], length));
+  call.arguments[2] = length;
   AHEAD_PASS(require_socket(fd));
   if (SocketPath path; read_socket_path(call.arguments[1], length, path))
     return bind_to_path(call, path);
@@ -221,6 +226,8 @@ long sys_bind(const SyscallArgs& call) {
 long sys_connect(int fd, const sockaddr* address, socklen_t length) {
   AHEAD_PASS(require_socket(fd));
   Ino on_share{};
+  SocketAddress real;
+  AHEAD_PASS(real.redirect(address, length));
   AHEAD_PASS(prepare_address(as_word(address), length, on_share));
   note_peer(fd);
   if (readable(&address->sa_family) && address->sa_family != AF_UNIX &&
@@ -253,10 +260,13 @@ long sys_sendto(const SyscallArgs& call) {
       own != kUseMount)
     return own;
   AHEAD_PASS(require_socket(fd));
-  const auto length = static_cast<socklen_t>(a[5]);
+  auto length = static_cast<socklen_t>(a[5]);
+  long address = a[4];
   Ino on_share{};
-  AHEAD_PASS(prepare_address(a[4], length, on_share));
-  return reach(on_share, reinterpret_cast<void*>(a[4]), length,
+  SocketAddress real;
+  AHEAD_PASS(real.redirect(address, length));
+  AHEAD_PASS(prepare_address(address, length, on_share));
+  return reach(on_share, reinterpret_cast<void*>(address), length,
                [&](const void* to, socklen_t size) {
                  return use_socket(syscall_args(SYS_sendto, fd, a[1], a[2], a[3], to, size),
                                    a[3] & MSG_DONTWAIT);
@@ -268,9 +278,11 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
   AHEAD_PASS(require_socket(fd));
   if (!readable(message)) return -EFAULT;
   Ino on_share{};
-  AHEAD_PASS(prepare_address(as_word(message->msg_name), message->msg_namelen, on_share));
-  alignas(cmsghdr) char control[2048];  // more than the most descriptors that one message takes
   msghdr copy = *message;
+  SocketAddress real;
+  AHEAD_PASS(real.redirect(copy.msg_name, copy.msg_namelen));
+  AHEAD_PASS(prepare_address(as_word(copy.msg_name), copy.msg_namelen, on_share));
+  alignas(cmsghdr) char control[2048];  // more than the most descriptors that one message takes
   if (copy.msg_controllen > sizeof control) return -ENOBUFS;
   if (readable_bytes(copy.msg_control, copy.msg_controllen) < copy.msg_controllen) return -EFAULT;
   copy.msg_control = memcpy(control, copy.msg_control, copy.msg_controllen);

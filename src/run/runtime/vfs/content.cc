@@ -248,7 +248,8 @@ long read_pinned(Ino ino, ValidatedVersion& validated, std::span<char> bytes, ui
       got = told;
   }
   pinned.reader = &thread();
-  if (got > 0 && !program().unclonable && program().calls_ended == calls_ended)
+  if (got > 0 && program().unclonable == CloneObstacle::none &&
+      program().calls_ended == calls_ended)
     program().pinned = pinned;
   return got;
 }

@@ -4,6 +4,7 @@
 #include "run/runtime/vfs/local_view.h"
 
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/vfs/private_tmp.h"
 
 namespace ahead::run {
 namespace {
@@ -124,12 +125,13 @@ long open_temp_folder() {
 
 void show_temp_folder(Path& path) {
   const std::string_view hidden = job().settings.hidden_folder.text();
-  if (hidden.empty() || !is_below(path.text(), hidden)) return;
+  if (hidden.empty() || !is_below(path.text(), hidden)) return show_as_tmp(path);
   const std::string_view shown = job().settings.shown_folder.text();
   AHEAD_CHECK(shown.size() <= hidden.size());
   const size_t rest = path.length - hidden.size();
   memmove(path.bytes + shown.copy(path.bytes, shown.size()), path.bytes + hidden.size(), rest);
   path.cut_to(shown.size() + rest);
+  show_as_tmp(path);
 }
 
 long claim_if_declared(Zone zone) {

@@ -38,6 +38,7 @@ class Walk {
   // walk_local.cc
   class Cursor;
   long on_disk();
+  long enter_private_tmp(std::string_view rest);
   long by_hand(const PlainFolders::Path& folder, bool may_remember);
   long examine();
   long look_for_held_name();

@@ -7,6 +7,7 @@
 #include <linux/stat.h>
 
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/private_tmp.h"
 #include "run/runtime/vfs/protections.h"
 #include "run/runtime/vfs/walk.h"
 
@@ -118,7 +119,7 @@ bool any_name_might_be_held(std::string_view path) {
 class Walk::Cursor {
  public:
   // How follow() ends, besides with an error.
-  static constexpr long kArrived = 0, kInShare = 2, kInProc = 3;
+  static constexpr long kArrived = 0, kInShare = 2, kInProc = 3, kInPrivateTmp = 4;
 
   Cursor(Target& target, int base) : target_(target), base_(base) {}
 
@@ -133,8 +134,12 @@ class Walk::Cursor {
     if (started != 0) return started;
     for (;;) {
       std::string_view after = rest;
+      if (is_at_public_tmp() && stays_in_private_tmp(rest)) return kInPrivateTmp;
       const std::string_view name = next_name(after);
       if (name.empty()) return kArrived;
+      if (knows_place_ && place.length == 0 && name == kTmp.substr(1) &&
+          stays_in_private_tmp(after))
+        return rest = after, kInPrivateTmp;
       const bool is_last = after.empty() && name != "." && name != "..";
       if (!is_last) rest = after;
       const long result = name == "." ? 0 : name == ".." ? go_up() : go_down(name, is_last);
@@ -144,6 +149,9 @@ class Walk::Cursor {
 
   // Not in a removed folder, whose inode number the next new one may get.
   bool knows_place() const { return knows_place_; }
+  bool is_at_public_tmp() const {
+    return job().settings.has_private_tmp && knows_place_ && place.text() == kTmp;
+  }
   Zone zone() const { return knows_place_ ? zone_of(place.text()) : Zone::outside; }
   // Whether the name just taken is from the text of a link, and so does not show in the call's
   // path.
@@ -189,6 +197,8 @@ class Walk::Cursor {
   }
 
   long go_up() {
+    if (job().settings.has_private_tmp && here.id == job().settings.private_tmp_id)
+      return met_overlay = true, go_to_root();
     std::optional<FileId> parent;
     AHEAD_PASS(find_held_parent(here.id, parent));
     drop_last_name(place);
@@ -313,6 +323,7 @@ long Walk::finish_on_disk(long result) {
   Cursor cursor(target_, base_);
   const long end = cursor.follow(rest_);
   if (end == Cursor::kInProc) return go_on({"/proc", cursor.rest});
+  if (end == Cursor::kInPrivateTmp) return enter_private_tmp(cursor.rest);
   if (end == Cursor::kInShare) {
     folder_ = Ino{cursor.here.id.inode};
     target_.mount = mount_holding(cursor.place.text(), cursor.here.mount_id);
@@ -325,7 +336,8 @@ long Walk::finish_on_disk(long result) {
   // A path that ends at a missing folder stays plain until the job makes a folder or link.
   const bool is_plain =
       !cursor.met_overlay && (end == 0 || (end == -ENOENT && !cursor.is_in_link()));
-  if (is_plain && may_remember && cursor.knows_place() && !cursor.passed_share)
+  if (is_plain && may_remember && cursor.knows_place() && !cursor.passed_share &&
+      !cursor.is_at_public_tmp())
     job().local.plain_folders.add(folder, target_.zone);
   if (!cursor.met_overlay) return finish_on_disk(examine());
   if (end < 0) {
@@ -342,7 +354,13 @@ long Walk::finish_on_disk(long result) {
   return finish_on_disk(examine());
 }
 
+long Walk::enter_private_tmp(std::string_view rest) {
+  const bool has_slash = rest.empty() || rest.starts_with('/');
+  return go_on({job().settings.private_tmp.text(), has_slash ? "" : "/", rest});
+}
+
 long Walk::on_disk() {
+  if (names_private_tmp(rest_)) return enter_private_tmp(rest_.substr(kTmp.size()));
   // The gate would lead us the same way, but slowly.
   if (const std::string_view shown = job().settings.shown_folder.text();
       job().local.temp_state != TempState::open && is_below(rest_, shown))
@@ -364,7 +382,8 @@ long Walk::on_disk() {
   const bool may_remember = !is_relative || folder.start != FileId{};
   const std::optional<Zone> zone = job().local.plain_folders.find(folder);
   // Asking the kernel about the mount point would take a round trip.
-  if (!zone || !may_remember || might_be_mount_point(target_.name))
+  if (!zone || !may_remember || might_be_mount_point(target_.name) ||
+      (job().settings.has_private_tmp && target_.name == kTmp.substr(1)))
     return by_hand(folder, may_remember);
 
   target_.zone = *zone;

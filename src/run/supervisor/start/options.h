@@ -44,6 +44,11 @@ struct JobOptions {
   // promise that nothing but jobs uses a folder. Name one when that is so and --explain suggests
   // it. See journal/backdating.md.
   std::vector<std::string> private_folders;
+  // The job's /tmp is its guarded $TMPDIR, so scratch files there cost no round trip: 60 of them
+  // took 0.8 s instead of 10. It is off since the job then shares no file in /tmp with other
+  // programs. Turn it on for flows that name /tmp themselves. See
+  // journal/fewer-turns-on-local-disk.md.
+  bool private_tmp = false;
   Policies policies;
   // The job's figures as JSON, and its timeline. Each is off if empty, since it needs a file to
   // write. Turn them on to compare runs, or to find what a job waits for. They gain no speed, and

@@ -31,6 +31,17 @@ Usage usage_of(pid_t pid) {
   return {stat->faults, (resident - shared) * kPage};
 }
 
+// Even once the process has copied every page, a quarter of the cap will be left. A new checkpoint
+// would then only have it copy them all again. Its earlier ones go with the verdicts that are due.
+bool fits_whatever_it_copies(const Checkpoint& checkpoint) REQUIRES_JOB_LOCK {
+  uint64_t most = job().undo_bytes() + std::max(checkpoint.metered_bytes, checkpoint.cost);
+  for (const Checkpoint* one = &checkpoint; one; one = one->earlier) {
+    if (one == &checkpoint || one->last_dependency <= job().journal.last_boundary())
+      most -= one->cost;
+  }
+  return checkpoint.metered_bytes && most <= job().settings.max_undo / 4 * 3;
+}
+
 }  // namespace
 
 // An older checkpoint shares with the next all that it still shared then, and so costs no more.
@@ -45,9 +56,10 @@ void Checkpoints::read_meters(Time now) {
     if (newest != &checkpoint || checkpoint.is_being_made()) continue;
     const Usage usage = usage_of(process.real_pid);
     checkpoint.meter(usage.faults, usage.bytes);
-    if (job().undo_bytes() <= job().settings.max_undo / 2) continue;
+    const uint64_t used = job().undo_bytes(), cap = job().settings.max_undo;
+    if (used <= cap / 2 || (used <= cap && fits_whatever_it_copies(checkpoint))) continue;
     job().journal.ask_to_close_batch(Journal::Urgency::urgent);
-    if (job().undo_bytes() > job().settings.max_undo) remind(process);
+    if (used > cap) remind(process);
   }
   collect(now);
 }
@@ -62,7 +74,8 @@ void Checkpoints::collect(Time now) {
     if (checkpoint.noticed == 0) checkpoint.noticed = now;
     if (&checkpoint == process.checkpoint) {
       if (process.guessing) continue;
-      if (now - checkpoint.noticed >= longest_service(short_of_room, process.rollback_count) ||
+      const bool is_in_the_way = short_of_room && !fits_whatever_it_copies(checkpoint);
+      if (now - checkpoint.noticed >= longest_service(is_in_the_way, process.rollback_count) ||
           process.state != Process::State::running)
         process.expire_checkpoint();
       if (process.may_guess() || process.may_hear_from()) continue;

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "run/state/job.h"
+#include "run/supervisor/undo/processor_limits.h"
 
 namespace ahead::run {
 namespace {
@@ -47,6 +48,8 @@ void take_changes_from_relays(Process& process, pid_t real_pid) REQUIRES_JOB_LOC
 LastSettings note_last_settings(Process& process) {
   process.last_settings.read_from(process.real_pid);
   const LastSettings kernels = process.last_settings;
+  if (has_had_soft_limit_raised(process.real_pid, kernels.limits[RLIMIT_CPU]))
+    process.own_settings.set_at[RLIMIT_CPU] = job().journal.tail();
   rlimit& files = process.last_settings.limits[RLIMIT_NOFILE];
   if (files.rlim_cur == files.rlim_max)
     files.rlim_cur = process.own_settings.lower_file_limit.value_or(files.rlim_cur);

@@ -1,0 +1,52 @@
+# Processes that get no checkpoint, and those for which a wait is better
+
+Such a process waits a round trip at each guess. We went through every reason in `find_obstacle()` (`runtime/checkpoint/checkpoint.cc`). `--explain` now names the one that applied.
+Times are over 60 ms with relayed output, on four cores of a busy machine, and single runs unless it says otherwise.
+
+## Ended
+
+**A limit on processor time.** A queue's `ulimit -t` of one day turned running ahead off. The reason was that a wrong guess which spins earns a `SIGKILL` or `SIGXCPU` that "cannot be told from an outsider's". It can:
+the supervisor reads the dead process's clock and limit before it reaps it, and a caught `SIGXCPU` has `SI_KERNEL`. Either is then the process's own doing, and a rollback takes it back. A build of 24 files went from 2.9 s to 0.7.
+
+| Option | Outcome |
+|---|---|
+| Checkpoint only while the limit is a minute off | Not built. In an outage a wrong guess can spin for any length of time, so time would decide what is true |
+| Lower a resumed checkpoint's limit by the time already used | Not built. Its children would inherit the lower hard limit, and nobody could raise it again |
+| The supervisor sends the signal when the sum of both times reaches the limit, once that time is confirmed | Chosen. It comes up to half a second and a round trip late |
+
+**`SEM_UNDO`.** One such step barred checkpoints for good. The runtime now keeps the kernel's sums, for four semaphores, and bars them only while one is not zero.
+A `semctl` that sets the value while the process holds the semaphore clears the kernel's sum and not ours; the relay then keeps the difference until the process ends, as the real process would have.
+
+That did little for fakeroot: a package built both ways went from 34 s to 29. Each `stat` there is a message to a daemon, through a System V queue or a new TCP connection,
+and each message waits for its sender's guesses. The queue has a key by which any process of the user can reach it, so it cannot become a channel of the job's as a pipe does.
+
+## Left
+
+| Reason | Can it be ended? |
+|---|---|
+| System V memory, and named memory that only the job uses | Not exactly. Any process of the user can attach it by its key or name at any moment, and the kernel asks nobody. Memory with no name left [runs ahead](shared-memory.md). A segment marked with `IPC_RMID` can still be attached by its number on Linux |
+| `mlock` | Yes, and not built. A clone inherits no locks, so it would have to lock the same ranges as it parks, or a secret could reach swap. `munlock` is not trapped, so the ranges are not known |
+| `F_SETOWN`, but for one terminal | Yes, and not built. The relay could be the owner of a socket as it is of a terminal. Without a relay the signals that came meanwhile would be lost, and for a socket nothing tells how many there were |
+| `mq_notify`, `io_setup`, a timer of processor time | The kernel keeps a registration, a ring or a count for the real process, and has no call that reads it back |
+| Not dumpable | No. A rollback must trace the process to keep its pid and signals |
+| Pinned memory: a robust mutex held, `SIGSEGV` ignored | No. The kernel writes there, or would kill the process, where the runtime needs a fault |
+| A real-time signal sent by `kill`, or repeated by a timer | No. A clone may have its own copy of it, and such signals do not merge |
+| A `vfork` child, a thread in a call that outsiders see, a contended call | They last for one call |
+
+## A process of gigabytes
+
+A model with 1 GiB of state made scattered stores, and read and rewrote a small file at each of 40 steps. It takes 2.1 s on local disk here. The rule for forking assumed 1 µs for each page that is copied after a fork.
+The process now measures its own system time, and found 4 µs: a second for each fork.
+
+| Change, each added to the last | Seconds | System time |
+|---|---|---|
+| Before | 16.4 | 11.4 |
+| The measured cost decides, and a fork that has not paid doubles the next one's bar | 12.8 | 4.6 |
+| A batch stays open for six times the cost of a fork in it, up to 1.5 s | 8.6 to 10.1 | 4.1 to 5.2 |
+| A checkpoint that fits under the cap whatever it copies is not ended early | 6.2 to 7.1 (three runs) | 4.9 to 5.4 |
+| Its predecessor, which only awaits a verdict, does not count against it; up to 1.9 s | 4.4 to 4.6 (three runs) | 3.3 to 3.5 |
+
+**Wrong guesses.** That waiting would cost one round trip a step: it costs two, one for the read and one for the truncation, so waiting alone takes about 7 s. That the last batch's cost should set the next one's length:
+waits close many short batches in between, so the fork's own batch must be the long one. And 1 GiB with its page tables is just over half of the default cap, which closed every such batch at once.
+
+What stands in the way now is the copy itself: two forks at a second each. The price is that the job's output and saves lag by up to 2 s while such a process forks, unless somebody waits for them.
