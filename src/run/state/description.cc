@@ -90,9 +90,10 @@ void Description::release(Process& actor, Process& holder) {
   remove_holder(holder);
   if (holders > 0) return;
   job().journal.charge(record, bytes_kept_for(*this));
-  if (pipe && pipe->is_connection()) pipe->leave_to_kernel();
+  if (tcp.listens_at) give_up_queue_of(*this);
+  const bool is_unseen = pipe && pipe->is_connection() && pipe->close_connection();
   // The kernel keeps it open for as long as any checkpoint of any earlier holder has it.
-  if (has_kernel_lock || has_outside_peer) record_visible_close(actor);
+  if (has_kernel_lock || (has_outside_peer && !is_unseen)) record_visible_close(actor);
   const bool owns_local_locks = locked != Ino::none && LocalInos::is_local(locked);
   if (is_deferred || is_kernel_file || frozen_after || is_lent || owns_local_locks) {
     const Mutation unlock{.verb = Verb::lock, .ino = locked, .mode = F_UNLCK, .owner = opened_at};
@@ -177,6 +178,10 @@ void sweep_descriptions() {
     if (description.frozen_after ||
         (description.holders == 0 && job().mount_writers.lists(description)) ||
         (description.holders == 0 && description.last_use > job().journal.released))
+      continue;
+    // The bytes of a connection that nobody has accepted yet would go with it.
+    if (const Pipe* pipe = description.pipe;
+        pipe && pipe->is_connection() && pipe->nature == Pipe::Nature::turning_real)
       continue;
     job().unheld.remove(description);
     description.listed = false;

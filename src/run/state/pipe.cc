@@ -57,27 +57,57 @@ void Pipe::join(Description& one, Description& other, const Socket& socket) {
   there.capacity = back.capacity = kind == Kind::stream ? kSocketPairBytes : kPipeBytes;
 }
 
-Pipe& Pipe::offer(Description& end, const Socket& socket) {
-  Pipe& pipe = make(Kind::stream);
-  pipe.nature = Nature::offered;
-  pipe.reader_ = &end;
-  pipe.socket = &(job().heap.make<Socket>() = socket);
-  return pipe;
+Pipe& Pipe::connect(Description& end, const Socket& socket) {
+  Pipe &back = make(Kind::stream), &there = make(Kind::stream);
+  back.partner = &there, there.partner = end.pipe = &back;
+  back.reader_ = there.writer_ = &end;
+  back.socket = &(job().heap.make<Socket>() = socket);
+  there.socket = &(job().heap.make<Socket>() = socket);
+  std::swap(there.socket->near, there.socket->far);
+  back.is_unaccepted_ = there.is_unaccepted_ = true;
+  return back;
 }
 
-void Pipe::take_up(Pipe& offered) {
-  partner = &offered, offered.partner = this;
-  for (Pipe* each : {this, partner}) {
-    AHEAD_CHECK(each->nature == Nature::offered);
-    each->nature = Nature::ours;
-    each->writer_ = each->partner->reader_;
-    each->announce();
-  }
+// Nothing that the connecting end can see changes, so it does not come to depend on the accept.
+void Pipe::accept(Description& end) {
+  AHEAD_CHECK(awaits_accept());
+  end.pipe = partner;
+  writer_ = partner->reader_ = &end;
+  is_unaccepted_ = partner->is_unaccepted_ = false;
 }
 
 void Pipe::leave_to_kernel() {
-  if (nature == Nature::offered) finish_turning_real();
   if (nature == Nature::ours) begin_turning_real();
+}
+
+bool Pipe::has_sent_end() const { return !has_readers() || has(reader_, kShutWrite); }
+
+// A rollback leaves this as it is, and the end that is then the next to go sets it afresh.
+void Pipe::note_order_of_ends() {
+  if (has(reader_, kShutWrite)) return;
+  partner->socket->has_ended_first = partner->has_sent_end();
+  socket->has_ended_first = !partner->has_sent_end();
+}
+
+bool Pipe::close_connection() {
+  if (nature != Nature::ours) return false;
+  note_order_of_ends();
+  // Unread bytes make it a reset, and only the kernel's queue can keep what nobody has open.
+  if (unread_ > 0 || is_unaccepted_) return begin_turning_real(), false;
+  bool has_listener = false;
+  job().processes.for_each([&](const Process& holder) {
+    for (const Hold& hold : holder.holds) {
+      has_listener |=
+          hold.description->tcp.listens_at && hold.description->opened_at == socket->listener;
+    }
+  });
+  return has_listener;
+}
+
+void give_up_queue_of(const Description& listener) {
+  for (Pipe& pipe : job().channels) {
+    if (pipe.awaits_accept() && pipe.socket->listener == listener.opened_at) pipe.leave_to_kernel();
+  }
 }
 
 void Pipe::make_terminal(Description& master, const Terminal& terminal) {

@@ -58,7 +58,7 @@ class Pipe {
     fifo,
     process,  // a pidfd. Nothing is ever written to it.
   };
-  enum class Nature : uint8_t { ours, turning_real, real, offered };
+  enum class Nature : uint8_t { ours, turning_real, real };
   // In the `state.offset` of an end.
   static constexpr uint64_t kShutRead = 1, kShutWrite = 2;
   static constexpr uint64_t kAwaitsPartner = 4;  // nobody has opened the FIFO's other side yet
@@ -80,12 +80,22 @@ class Pipe {
   static Pipe& make(Kind kind) REQUIRES_JOB_LOCK;
   // The two ends of a socket pair. Each end's `pipe` is the one that it reads.
   static void join(Description& one, Description& other, const Socket& socket) REQUIRES_JOB_LOCK;
-  // The half of a TCP connection that this end reads, and what joins it to the other half.
-  static Pipe& offer(Description& end, const Socket& socket) REQUIRES_JOB_LOCK;
-  void take_up(Pipe& offered) REQUIRES_JOB_LOCK;
+  // The connecting end of a TCP connection, whose pipe this returns. The other end counts as open
+  // until accept() gives it a Description.
+  static Pipe& connect(Description& end, const Socket& socket) REQUIRES_JOB_LOCK;
+  // These are for the pipe that the connecting end reads.
+  bool awaits_accept() const { return nature == Nature::ours && is_unaccepted_ && reader_; }
+  void accept(Description& end) REQUIRES_JOB_LOCK;
   bool is_connection() const { return socket && socket->listener != 0; }
-  // For a connection: it turns real, at once if it has only been offered.
+  // These are for either pipe of a connection.
   void leave_to_kernel() REQUIRES_JOB_LOCK;
+  // The end that reads this one has been closed or shut down, so the kernel would have sent a FIN.
+  bool has_sent_end() const;
+  // That end is about to be shut down, or has just been closed.
+  void note_order_of_ends();
+  // Its last holder has closed it. False if outsiders could tell, which they cannot while its
+  // listener keeps the port.
+  bool close_connection() REQUIRES_JOB_LOCK;
   static void make_terminal(Description& master, const Terminal& terminal) REQUIRES_JOB_LOCK;
   // To a FIFO, or a terminal's input.
   void add_end(Description& end);
@@ -102,8 +112,12 @@ class Pipe {
   Description* writer() const { return writer_; }
   Description* more_ends() const { return more_ends_; }
 
-  bool has_readers() const { return open_end(false); }
-  bool has_writers() const { return open_end(true); }
+  bool has_readers() const {
+    return is_unaccepted_ ? !reader_ || reader_->holders : open_end(false) != nullptr;
+  }
+  bool has_writers() const {
+    return is_unaccepted_ ? !writer_ || writer_->holders : open_end(true) != nullptr;
+  }
   // A reader that finds it empty is at its end.
   bool has_ended() const;
   // A writer gets EPIPE, or whatever the kernel has for that.
@@ -234,7 +248,8 @@ class Pipe {
   uint64_t unread_ = 0;
   uint64_t written_ = 0;
   Position frozen_at_ = 0;
-  uint64_t retired_ = 0;  // of the bytes_taken(), those whose reads have been released
+  bool is_unaccepted_ = false;  // so its missing end is yet to come
+  uint64_t retired_ = 0;        // of the bytes_taken(), those whose reads have been released
   WriterStamp reads_;
   // The last observe_room() that had to look at `reads_`.
   struct {
@@ -247,6 +262,8 @@ class Pipe {
   uint32_t times_kept_ = 0;
 };
 
+// Its queued connections turn real, since the job may never accept them now.
+void give_up_queue_of(const Description& listener) REQUIRES_JOB_LOCK;
 // Wakes the threads that poll any of the pipes with these bits.
 void wake_pollers(uint64_t bits) REQUIRES_JOB_LOCK;
 // The input of the terminal whose slave has this device number, or null.

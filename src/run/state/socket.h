@@ -50,7 +50,8 @@ struct Socket {
   // Of a TCP connection: see runtime/syscalls/own_connections.h.
   uint64_t listener = 0;  // its Description::opened_at
   Endpoint near, far;
-  Time offered_until = 0;
+  bool has_ended_first = false;      // and so is the end that will keep its port for a while
+  bool has_lain_unaccepted = false;  // with bytes, at the supervisor's last look
 };
 
 }  // namespace ahead::run

@@ -20,10 +20,9 @@ struct TcpSocket {
   bool has_large_buffer = false;
 
   // Of a listener.
-  bool is_slow_to_accept = false;  // an offer has run out since its last accept
-  uint16_t listens_at = 0;         // the port, as the network has it
-  uint16_t offers_due = 0;         // how many of the job's connects to it are under way
-  uint32_t write_offs = 0;         // how often an accept has given up waiting for those
+  uint16_t listens_at = 0;    // the port, as the network has it
+  uint16_t connects_due = 0;  // how many of the job's connects to it are under way
+  uint32_t write_offs = 0;    // how often an accept has given up waiting for those
 };
 
 }  // namespace ahead::run

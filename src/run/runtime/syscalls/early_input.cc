@@ -260,6 +260,7 @@ void limit_socket(int fd, TcpSocket::Freedom most) {
   if (!socket || socket->tcp.freedom <= most) return;
   const JobLock lock;
   socket->tcp.freedom = std::min(socket->tcp.freedom, most);
+  if (socket->tcp.listens_at) give_up_queue_of(*socket);
 }
 
 }  // namespace ahead::run

@@ -10,8 +10,8 @@ namespace {
 
 using Freedom = TcpSocket::Freedom;
 
-// The accept may first have to wait a round trip for its own process's guesses.
-constexpr Time kTimeToAccept = 50 * kMillisecond, kLongestOffer = 200 * kMillisecond;
+// The kernel wakes an accept before the connect has returned, for which it then waits so long.
+constexpr Time kTimeToConnect = 50 * kMillisecond;
 
 // Null unless it is a TCP socket of the kernel's that could be imitated.
 Description* imitable(int fd) {
@@ -51,34 +51,42 @@ Description* find_listener(uint16_t port) REQUIRES_JOB_LOCK {
   return found;
 }
 
-// Makes the descriptor one of the job's own, or returns null. No other descriptor may stand for the
-// socket, not even in a checkpoint, and the kernel must have no news of it.
-Pipe* adopt(int fd, const Socket& socket) REQUIRES_JOB_LOCK {
-  Description* end = imitable(fd);
+// Whether the descriptor can become one of the job's own. No other may stand for the socket, not
+// even in a checkpoint, and the kernel must have no news of it.
+bool can_adopt(int fd) REQUIRES_JOB_LOCK {
+  const Description* end = imitable(fd);
   const std::span all(program().descriptors, program().descriptor_end);
-  const long flags = sys(SYS_fcntl, fd, F_GETFL);
   pollfd news{.fd = fd, .events = POLLIN | POLLPRI | POLLRDHUP};
-  if (!end || !is_committed() || end->holders != 1 || end->released.at() != 0 ||
-      std::ranges::count(all, end, &Descriptor::shared) != 1 || (flags & ~O_NONBLOCK) != O_RDWR ||
-      sys(SYS_poll, &news, 1, 0) != 0 ||
-      !job().supervisor_files.has_room(SupervisorFiles::Claim::optional))
-    return nullptr;
-  Pipe& pipe = Pipe::offer(*end, socket);
-  // Whoever turns it real may have only one end, and the bytes for that go in at the other.
-  if (send_to_supervisor({.slot = &pipe.path_fd}, fd) < 0) return pipe.discard(), nullptr;
+  return end && is_committed() && end->holders == 1 && end->released.at() == 0 &&
+         std::ranges::count(all, end, &Descriptor::shared) == 1 &&
+         (sys(SYS_fcntl, fd, F_GETFL) & ~O_NONBLOCK) == O_RDWR && sys(SYS_poll, &news, 1, 0) == 0 &&
+         job().supervisor_files.has_room(SupervisorFiles::Claim::optional);
+}
+
+// Whoever turns it real may have only one end, and the bytes for that go in at the other. So the
+// supervisor gets a copy of each. `pipe` is the one that this end is to read.
+bool adopt(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
+  if (send_to_supervisor({.slot = &pipe.path_fd}, fd) < 0) return false;
   job().supervisor_files.add(pipe.supervisor_files = 1);
   job().wakeups.supervisor = true;
-  end->pipe = &pipe;
-  end->state.flags = static_cast<int>(flags);
+  descriptor(fd).shared->state.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL));
   descriptor(fd).kind = Descriptor::Kind::pipe;
-  return &pipe;
+  return true;
+}
+
+void adopt_connected(int fd, const Socket& socket) REQUIRES_JOB_LOCK {
+  Description& end = *descriptor(fd).shared;
+  Pipe& pipe = Pipe::connect(end, socket);
+  if (adopt(fd, pipe)) return pipe.publish();
+  end.pipe = nullptr;
+  pipe.partner->discard(), pipe.discard();
 }
 
 // While its listener is the job's alone, nothing but an accept there can end a queued connection.
 // So no later one can have the same two endpoints.
-Pipe* find_offer(const Socket& accepted) REQUIRES_JOB_LOCK {
+Pipe* find_queued(const Socket& accepted) REQUIRES_JOB_LOCK {
   for (Pipe& pipe : job().channels) {
-    if (pipe.nature == Pipe::Nature::offered && pipe.socket->listener == accepted.listener &&
+    if (pipe.awaits_accept() && pipe.socket->listener == accepted.listener &&
         pipe.socket->near == accepted.far && pipe.socket->far == accepted.near)
       return &pipe;
   }
@@ -86,26 +94,35 @@ Pipe* find_offer(const Socket& accepted) REQUIRES_JOB_LOCK {
 }
 
 Socket describe(int fd, Position listener) {
-  return {
-      .type = SOCK_STREAM,
-      .listener = listener,
-      .near = ask_endpoint(SYS_getsockname, fd),
-      .far = ask_endpoint(SYS_getpeername, fd),
-      .offered_until = read_clock() + std::min(job().round_trip + kTimeToAccept, kLongestOffer)};
+  return {.type = SOCK_STREAM,
+          .listener = listener,
+          .near = ask_endpoint(SYS_getsockname, fd),
+          .far = ask_endpoint(SYS_getpeername, fd)};
 }
 
-// False if an offer may yet come. After the last try none can.
+// The accept must not return before the kernel has what its peer has sent or done so far.
+long await_real_connection(const Socket& accepted) REQUIRES_JOB_LOCK {
+  for (const Pipe& pipe : job().channels) {
+    if (pipe.is_connection() && pipe.nature == Pipe::Nature::turning_real &&
+        pipe.socket->near == accepted.far && pipe.socket->far == accepted.near)
+      return need_progress("a connection that the kernel must know");
+  }
+  return 0;
+}
+
+// False if its connect may yet return. After the last try, that leaves it to the kernel.
 bool settle_accepted(int fd, const Socket& socket, bool is_last_try) {
   const JobLock lock;
-  if (Pipe* offer = find_offer(socket)) {
-    Pipe* ours = offer->reader()->tcp.freedom == Freedom::imitation ? adopt(fd, socket) : nullptr;
-    ours ? ours->take_up(*offer) : offer->leave_to_kernel();
+  if (Pipe* queued = find_queued(socket)) {
+    const bool is_ours = queued->reader()->tcp.freedom == Freedom::imitation && can_adopt(fd) &&
+                         adopt(fd, *queued->partner);
+    is_ours ? queued->accept(*descriptor(fd).shared) : queued->leave_to_kernel();
     return true;
   }
   Description* listener = find_listener(socket.near.port);
-  if (!listener || listener->tcp.offers_due == 0) return true;
+  if (!listener || listener->tcp.connects_due == 0) return true;
   // The connect has found the queue full, or its process has been killed.
-  if (is_last_try) listener->tcp.offers_due = 0, listener->tcp.write_offs++;
+  if (is_last_try) listener->tcp.connects_due = 0, listener->tcp.write_offs++;
   return is_last_try;
 }
 
@@ -116,7 +133,7 @@ void note_listener(int fd) {
   if (const JobLock lock; imitable(fd)) imitable(fd)->tcp.listens_at = port;
 }
 
-long connect_and_offer(int fd, const sockaddr* address, socklen_t length) {
+long connect_socket(int fd, const sockaddr* address, socklen_t length) {
   AHEAD_PASS(wait_until_committed("a socket"));
   sockaddr_in6 wanted{};
   if (imitable(fd))
@@ -128,7 +145,7 @@ long connect_and_offer(int fd, const sockaddr* address, socklen_t length) {
     const JobLock lock;
     if (Description* listener = find_listener(port)) {
       expected = listener->opened_at, write_offs = listener->tcp.write_offs;
-      listener->tcp.offers_due++;
+      listener->tcp.connects_due++;
     }
   }
   const long result = call_outside(syscall_args(SYS_connect, fd, address, length));
@@ -139,50 +156,52 @@ long connect_and_offer(int fd, const sockaddr* address, socklen_t length) {
   Description* listener = find_listener(port);
   if (!listener || listener->opened_at != expected || listener->tcp.write_offs != write_offs)
     return result;
-  listener->tcp.offers_due--;
+  listener->tcp.connects_due--;
   // On loopback a connect that does not block has usually ended all the same.
   const bool is_made = (result == 0 || result == -EINPROGRESS) && socket.far.port == port;
-  if (Pipe* offer = is_made && !listener->tcp.is_slow_to_accept ? adopt(fd, socket) : nullptr)
-    offer->publish();
+  if (is_made && can_adopt(fd)) adopt_connected(fd, socket);
   return result;
 }
 
-void take_up_offer(int listener, int fd) {
+void note_accepted(int listener, int fd) {
   constexpr timespec kMoment = to_span(kMillisecond / 2);
   Position expected;
   {
     const JobLock lock;
     Description *parent = descriptor(listener).shared, *accepted = descriptor(fd).shared;
-    if (!parent || !accepted || thread().in_use.has_moved) return;
+    if (!parent || !accepted || thread().in_use.has_moved) {
+      // It may have been any of them, whose bytes must then go through the kernel.
+      for (Pipe& pipe : job().channels) {
+        if (pipe.awaits_accept() && pipe.socket->far == ask_endpoint(SYS_getsockname, fd))
+          pipe.leave_to_kernel();
+      }
+      return;
+    }
     accepted->tcp.freedom = parent->tcp.freedom;  // it has the listener's options
-    parent->tcp.is_slow_to_accept = false;
     expected = parent->opened_at;
   }
   const Socket socket = describe(fd, expected);
-  // The kernel wakes us before the connect has returned.
-  const Time end = read_clock() + kTimeToAccept;
+  const Time end = read_clock() + kTimeToConnect;
   for (bool is_last = false; !settle_accepted(fd, socket, is_last);) {
     // As a call that the world can see, so that no other thread takes a checkpoint meanwhile.
     is_last = call_outside(syscall_args(SYS_nanosleep, &kMoment, 0)) < 0 || read_clock() > end;
   }
+  if (own_pipe(fd)) return;
+  retry_on_restart([&] {
+    return with_job_lock([&]() REQUIRES_JOB_LOCK { return await_real_connection(socket); });
+  });
 }
 
-long settle_offer(int fd) {
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Pipe* offer = own_pipe(fd);
-    if (!offer || offer->nature != Pipe::Nature::offered) return 0;
-    Description* listener = find_listener(offer->socket->far.port);
-    // An event loop that has called its own server accepts only once this call has returned.
-    if (listener && listener->holders == 1 && listener->is_held_by(process()))
-      return offer->finish_turning_real(), 0;
-    if (listener && read_clock() < offer->socket->offered_until) {
-      need_progress("an accept in the job", offer->event_count);
-      return thread().need.is_brief = true, kAgain;
+long await_closed_connections() {
+  Position last = 0;
+  {
+    const JobLock lock;
+    for (const Pipe& pipe : job().channels) {
+      if (pipe.is_connection() && !(pipe.has_readers() && pipe.has_writers()))
+        last = job().journal.tail();
     }
-    if (listener) listener->tcp.is_slow_to_accept = true;
-    return offer->finish_turning_real(), 0;
-  }));
-  return notice_real_pipes(), 0;
+  }
+  return last ? wait_until_committed("a socket", last) : 0;
 }
 
 }  // namespace ahead::run

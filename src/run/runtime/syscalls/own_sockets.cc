@@ -18,10 +18,13 @@ using Kind = Pipe::Kind;
 
 bool is_own(int fd, Kind kind) { return own_pipe(fd) && own_pipe(fd)->kind == kind; }
 
-// Its peer may have closed, which the kernel does not know yet.
+// The kernel would have reset or closed the connection by now, and does not know that yet.
 bool is_leaving_connection(int fd) {
   const Pipe* pipe = own_pipe(fd);
-  return pipe && pipe->is_connection() && pipe->nature == Pipe::Nature::turning_real;
+  if (!pipe || !pipe->is_connection()) return false;
+  const JobLock lock;
+  return pipe->nature != Pipe::Nature::ours || pipe->is_reset() ||
+         (pipe->has_sent_end() && pipe->partner->has_sent_end());
 }
 
 int kernel_option(long fd, int level, int name) {
@@ -148,11 +151,17 @@ long open_own_pair(OwnedFd& one, OwnedFd& other, int type) {
 }
 
 long shut_down_own(int fd, int how) {
-  if (!own_socket(fd) || own_socket(fd)->type == SOCK_DGRAM || own_pipe(fd)->is_connection())
-    return kUseMount;
+  if (!own_socket(fd) || own_socket(fd)->type == SOCK_DGRAM) return kUseMount;
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return -EINVAL;
   return with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(observe_state(end));
+    if (pipe.is_connection()) {
+      if (!pipe.observe_writers(actor())) return need_checkpoint();
+      const bool is_orderly = how == SHUT_WR || (how == SHUT_RDWR && pipe.unread() == 0);
+      if (!is_orderly || pipe.has_sent_end() || pipe.is_reset() || pipe.awaits_accept())
+        return kTurningReal;
+      pipe.note_order_of_ends();
+    }
     const uint64_t bits =
         (how == SHUT_WR ? 0 : Pipe::kShutRead) | (how == SHUT_RD ? 0 : Pipe::kShutWrite);
     end.move(actor(), {end.state.offset | bits, end.state.flags});

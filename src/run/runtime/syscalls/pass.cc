@@ -261,10 +261,11 @@ bool may_follow_held_close() {
 long await_earlier_closes(int fd) {
   const Descriptor& file = descriptor(fd);
   if (!file.shared || !file.shared->has_outside_peer) return 0;
-  // Its other end has been closed, but the supervisor still has copies of both.
-  if (const Pipe* pipe = own_pipe(fd);
-      pipe && pipe->is_connection() && pipe->nature == Pipe::Nature::turning_real)
+  // The supervisor has copies of both ends of such a one, and sees to their order.
+  if (const Pipe* pipe = own_pipe(fd); pipe && pipe->is_connection()) {
+    if (pipe->nature == Pipe::Nature::ours) return 0;
     AHEAD_PASS(make_pipe_real(fd));
+  }
   struct stat status;
   return may_follow_held_close() && stat_without_asking(fd, status) == 0 && S_ISSOCK(status.st_mode)
              ? wait_until_committed(kVisibleClose)

@@ -15,7 +15,6 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/open.h"
-#include "run/runtime/syscalls/own_connections.h"
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/held.h"
@@ -139,7 +138,6 @@ void outlast_checkpoints(const Pipe& pipe) REQUIRES_JOB_LOCK {
 
 long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   constexpr const char* kReason = "a pipe that the kernel must know";
-  if (pipe.nature == Pipe::Nature::offered) pipe.leave_to_kernel();
   if (pipe.nature == Pipe::Nature::real) return 0;
   if (pipe.nature == Pipe::Nature::ours) {
     for (Pipe* each : {&pipe, &pipe.outgoing()}) {
@@ -198,11 +196,13 @@ long write_message(Pipe& pipe, Description& end, std::span<const char> bytes) RE
 }
 
 // For a pipe that is_broken(). A datagram gets another error and disconnects its socket, and a
-// message is told of a reset. Those are left to the kernel.
+// message is told of a reset. TCP takes one more write. Those are left to the kernel.
 long refuse_write(const Pipe& pipe, const Description& end) {
   const bool is_datagram = pipe.socket && pipe.socket->type == SOCK_DGRAM;
-  return is_datagram || (pipe.kind == Kind::messages && end.pipe->is_reset()) ? kTurningReal
-                                                                              : -EPIPE;
+  return is_datagram || pipe.is_connection() ||
+                 (pipe.kind == Kind::messages && end.pipe->is_reset())
+             ? kTurningReal
+             : -EPIPE;
 }
 
 long connection_events(Pipe& pipe) REQUIRES_JOB_LOCK {
@@ -215,7 +215,9 @@ long connection_events(Pipe& pipe) REQUIRES_JOB_LOCK {
       outgoing.is_short_of_memory())
     events |= kWritable | (pipe.is_connection() ? 0 : POLLWRBAND);
   if (pipe.has_ended()) events |= kReadable | POLLRDHUP;
-  if (pipe.has_ended() && outgoing.is_broken()) events |= POLLHUP;
+  // TCP cannot tell a peer that has closed from one that only sends no more.
+  if (pipe.has_ended() && (pipe.is_connection() ? pipe.has_sent_end() : outgoing.is_broken()))
+    events |= POLLHUP;
   return pipe.is_reset() ? events | POLLHUP | POLLERR : events;
 }
 
@@ -462,14 +464,6 @@ long pipe_events(int fd, short wanted) {
 
 long make_pipe_real(int fd) {
   return turn_real(fd, [&] { return own_pipe(fd); });
-}
-
-long settle_pipe(int fd) {
-  if (own_pipe(fd)->is_connection()) {
-    AHEAD_PASS(settle_offer(fd));
-    if (!own_pipe(fd) || own_pipe(fd)->nature == Pipe::Nature::ours) return 0;
-  }
-  return make_pipe_real(fd);
 }
 
 long make_anothers_pipe_real(ino_t inode) {

@@ -21,27 +21,23 @@ long pipe_events(int fd, short wanted) REQUIRES_JOB_LOCK;
 
 // Hands the pipe to the kernel, for a call that only the kernel can make on it.
 long make_pipe_real(int fd);
-// For one that is not the job's just now: waits until it is the kernel's, or an offer is taken up.
-long settle_pipe(int fd);
 // As make_pipe_real(), for another process's that is to be opened through /proc.
 long make_anothers_pipe_real(ino_t inode);
 
 // Runs `attempt(pipe, end)` under the job's lock. If the pipe is to be the kernel's, it sees to
 // that, and the call starts over.
 long with_pipe(int fd, auto attempt) {
-  bool is_unsettled = false;
   const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Pipe* pipe = own_pipe(fd);
     if (!pipe) return kRestart;  // another thread has closed it
-    is_unsettled = pipe->nature != Pipe::Nature::ours;
-    if (is_unsettled) return kTurningReal;
+    if (pipe->nature != Pipe::Nature::ours) return kTurningReal;
     Description& end = *descriptor(fd).shared;
     const long answer = attempt(*pipe, end);
     // It tells of O_NONBLOCK, which another process may have set under a wrong guess.
     return answer == -EAGAIN && !end.flagged.observe(actor()) ? need_checkpoint() : answer;
   });
   if (result != kTurningReal) return result;
-  return (is_unsettled ? settle_pipe(fd) : make_pipe_real(fd)) ?: kRestart;
+  return make_pipe_real(fd) ?: kRestart;
 }
 
 }  // namespace ahead::run

@@ -128,7 +128,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
   for (size_t i = 0; i < fds.size(); i++) {
     const Kind kind = descriptor(fds[i].fd).kind;
     if (kind == Kind::pipe && descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
-      AHEAD_PASS(settle_pipe(fds[i].fd));
+      AHEAD_PASS(make_pipe_real(fds[i].fd));
       return has_passed(timeout) ? kRestart : 0;  // or the call would say that nothing is ready
     }
     const bool is_ready = kind == Kind::share || descriptor(fds[i].fd).is_stand_in;

@@ -192,6 +192,9 @@ long sys_setsockopt(const SyscallArgs& call) {
 }
 
 long sys_shutdown(int fd, int how) {
+  // That resets the connections in a listener's queue.
+  if (const Description* socket = descriptor(fd).shared; socket && socket->tcp.listens_at)
+    limit_socket(fd, TcpSocket::Freedom::read_ahead);
   const long own = shut_down_own(fd, how);
   return own == kUseMount ? leave_to_kernel(syscall_args(SYS_shutdown, fd, how)) : own;
 }
@@ -220,7 +223,7 @@ long sys_bind(const SyscallArgs& given) {
   if (SocketPath path; read_socket_path(call.arguments[1], length, path))
     return bind_to_path(call, path);
   note_peer(fd);
-  return pass(call, "", "a socket");
+  return await_closed_connections() ?: pass(call, "", "a socket");
 }
 
 long sys_connect(int fd, const sockaddr* address, socklen_t length) {
@@ -240,7 +243,7 @@ long sys_connect(int fd, const sockaddr* address, socklen_t length) {
     limit_socket(fd, TcpSocket::Freedom::none);
   AHEAD_PASS(await_true_input(fd));
   return reach(on_share, address, length, [&](const void* to, socklen_t size) {
-    return connect_and_offer(fd, static_cast<const sockaddr*>(to), size);
+    return connect_socket(fd, static_cast<const sockaddr*>(to), size);
   });
 }
 
@@ -325,7 +328,7 @@ long sys_receive(const SyscallArgs& call) {
   const long result = take_input(call, "a socket", flags & MSG_DONTWAIT);
   if (accepts && result >= 0) {
     AHEAD_PASS(count_holders(result, call.number == SYS_accept4 && a[3] & SOCK_CLOEXEC, true));
-    take_up_offer(fd, static_cast<int>(result));
+    note_accepted(fd, static_cast<int>(result));
   }
   if (result >= 0 && call.number == SYS_recvmsg)
     count_received(*reinterpret_cast<msghdr*>(a[1]), flags & MSG_CMSG_CLOEXEC);

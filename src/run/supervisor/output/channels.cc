@@ -93,6 +93,12 @@ void give_to(Description& end, Fd real) REQUIRES_JOB_LOCK {
 // Writes what is unread in `pipe` through the real socket that now writes there.
 void refill(const Fd& writer, Pipe& pipe) REQUIRES_JOB_LOCK {
   const std::string bytes = drain(pipe);
+  // A connection is reset if its listener is closed first. A send would take that error.
+  const auto is_reset = [&] {
+    pollfd state{.fd = writer.get()};
+    return pipe.is_connection() && ::poll(&state, 1, 0) > 0;
+  };
+  if (is_reset()) return;
   int usual = 0;
   socklen_t length = sizeof usual;
   ::getsockopt(writer.get(), SOL_SOCKET, SO_SNDBUF, &usual, &length);
@@ -111,6 +117,7 @@ void refill(const Fd& writer, Pipe& pipe) REQUIRES_JOB_LOCK {
     };
     ssize_t sent = send();
     if (sent < 0 && !std::exchange(is_enlarged, true)) set_buffer(kSocketPairBytes), sent = send();
+    if (sent < 0 && is_reset()) break;
     if (sent < 0) required({});
     rest.remove_prefix(sent);
   }
@@ -125,19 +132,39 @@ void shut_down_as_job_has(const Fd& real, const Pipe& pipe) REQUIRES_JOB_LOCK {
   if (end->state.offset & Pipe::kShutRead) ::shutdown(real.get(), SHUT_RD);
 }
 
+// Takes the supervisor's copy of the socket that reads `pipe`. An unaccepted end has none.
+Fd take_copy(Pipe& pipe) REQUIRES_JOB_LOCK {
+  if (std::exchange(pipe.supervisor_files, 0) == 0) return {};
+  job().supervisor_files.remove(1);
+  return required(Fd(std::exchange(pipe.path_fd, -1)));
+}
+
 // The pair stays the one that its creator made, whose credentials an outsider may ask for.
-void refill_pair(Pipe& one) REQUIRES_JOB_LOCK {
-  Pipe& other = *one.partner;
-  Fd ones = required(Fd(std::exchange(one.path_fd, -1)));
-  Fd others = required(Fd(std::exchange(other.path_fd, -1)));
-  for (Pipe* each : {&one, &other})
-    job().supervisor_files.remove(std::exchange(each->supervisor_files, 0));
+void refill_pair(Pipe& pipe) REQUIRES_JOB_LOCK {
+  Pipe &one = pipe.partner->socket->has_ended_first ? *pipe.partner : pipe, &other = *one.partner;
+  // A checkpoint may keep a closed end open for a while yet. With unread bytes it is reset instead.
+  const bool sends_end = one.is_connection() && !one.has_readers() && one.unread() == 0 &&
+                         (!one.reader() || one.reader()->last_use <= job().journal.released);
+  const Fd ones = take_copy(one), others = take_copy(other);
   one.socket->apply_options(ones.get());
   other.socket->apply_options(others.get());
   refill(others, one);
   refill(ones, other);
+  if (sends_end) ::shutdown(ones.get(), SHUT_WR);
   shut_down_as_job_has(ones, one);
   shut_down_as_job_has(others, other);
+}
+
+// Once both ends of a connection have been closed for good, the kernel hears of it, and in the
+// job's order: the end that was first is the one that keeps its port.
+void end_if_closed(Pipe& pipe, Position through) REQUIRES_JOB_LOCK {
+  const auto is_closed = [&](const Pipe& read) {
+    return !read.has_readers() && (!read.reader() || read.reader()->last_use <= through) &&
+           read.path_fd >= 0;
+  };
+  if (pipe.nature != Pipe::Nature::ours || !is_closed(pipe) || !is_closed(*pipe.partner)) return;
+  Pipe& first = pipe.socket->has_ended_first ? pipe : *pipe.partner;
+  for (Pipe* each : {&first, first.partner}) ::shutdown(take_copy(*each).get(), SHUT_WR);
 }
 
 // ---- Pseudo-terminals.
@@ -259,6 +286,13 @@ void look_for_outsiders_at_terminals() {
     const bool lies_unread = input.unread() > 0 && before == taken && !input.next_write();
     Terminal copy = *input.terminal;
     if (lies_unread || adopt_outsiders_modes(master, copy)) input.begin_turning_real();
+  }
+}
+
+void look_for_unaccepted_connections() {
+  for (Pipe& pipe : job().channels) {
+    if (!pipe.awaits_accept() || pipe.partner->unread() == 0) continue;
+    if (std::exchange(pipe.socket->has_lain_unaccepted, true)) pipe.leave_to_kernel();
   }
 }
 
@@ -452,11 +486,7 @@ void Channels::tend(Position through) {
       if (turns && pipe.kind == Pipe::Kind::pipe) refill_pipe(pipe);
       keeps_real_pipe |= pipe.kind == Pipe::Kind::pipe && has_copy_of_an_end(pipe);
       if (turns && pipe.socket) refill_pair(pipe);
-      // An offer that nobody has taken up.
-      if (pipe.is_connection() && pipe.nature == Pipe::Nature::real && pipe.path_fd >= 0) {
-        ::close(std::exchange(pipe.path_fd, -1));
-        job().supervisor_files.remove(std::exchange(pipe.supervisor_files, 0));
-      }
+      if (pipe.is_connection()) end_if_closed(pipe, through);
       if (turns && pipe.terminal) keep_slave(refill_terminal(pipe));
       if (turns) pipe.finish_turning_real();
     }
