@@ -19,6 +19,9 @@ class Pulse {
   void stop() { due_ = 0; }
   bool has_stopped(Time now) const { return now > due_; }
 
+  // The signal for which the supervisor has abandoned the job, or 0.
+  std::atomic<int> given_up_for = 0;
+
  private:
   static constexpr Time kLongestPause = 3 * kSecond;
   std::atomic<Time> due_ = 0;

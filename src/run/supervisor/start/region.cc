@@ -178,6 +178,9 @@ void end_supervisor(int status) {
     if (staging.mount_id != 0) remove_staging_folder(staging.path);
   }
   if (status == 0) reap_children();
+  // In an outage the mount keeps a process that exits with unsaved output, but lets a killed one
+  // go.
+  if (status > 128) ::kill(::getpid(), SIGKILL);
   ::_exit(status);
 }
 

@@ -37,7 +37,8 @@ inline constexpr char kStagingSuffix[] = ".staging";
 // With whatever waits in it. That is all empty folders and links.
 void remove_staging_folder(const std::string& path);
 
-// Removes the job's staging folders, and exits. With 0, it first reaps its children.
+// Removes the job's staging folders, and exits. With 0, it first reaps its children. With 128
+// plus a signal's number, it dies of SIGKILL instead.
 [[noreturn]] void end_supervisor(int status);
 // Ends the job at once. Every process dies, with the children of its plain programs, and held
 // output is dropped.
