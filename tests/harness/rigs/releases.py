@@ -3,8 +3,10 @@ import contextlib
 import os
 import re
 import shlex
+from pathlib import Path
 
 import harness.lab
+import pytest
 from harness import BIN, ROOT, Job, ahead, eventually, local
 from harness.rigs.install import LOOPBACK_UP
 
@@ -100,6 +102,8 @@ def release(programs):
         harness.lab.BIN = BIN
 
 
+EARLIER = Path(os.environ.get("AHEAD_EARLIER_BIN", "missing")).resolve()
+needs_earlier_release = pytest.mark.skipif(not EARLIER.is_dir(), reason="./dev upgrade runs it, with the last release's programs")
 RELEASES = ROOT / "tests/system/releases"
 DESCRIBE = """cd project; find . -printf '%p %y %m %T@ %l' ! -type d -printf ' %n %s' , -printf '\n' | sort
     cat $(find . -type f | sort) | sha256sum; /usr/bin/python3 -c 'import os; print(os.getxattr("private", "user.note"))'"""

@@ -1,16 +1,14 @@
 """Backups, and snapshots of several volumes, are of one moment (P83)."""
 import contextlib
 import json
-import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, Job, Lab, ahead, eventually
+from harness.rigs.releases import EARLIER, needs_earlier_release
 from harness.writer import Writer
 
-EARLIER = Path(os.environ.get("AHEAD_EARLIER_BIN", "missing"))
 TWO_SINGLE_SERVERS = pytest.mark.lab(servers=2, groups=2)
 RING = ["a", ".", "b", "b/below", "c"]
 
@@ -211,7 +209,7 @@ def test_writers_go_on_whichever_server_fails_while_cuts_are_being_taken(lab, fa
     commands.kill(), writer.finish(), writer.check(lab.client("reader"))
 
 
-@pytest.mark.skipif(not EARLIER.is_dir(), reason="AHEAD_EARLIER_BIN must name a folder with an earlier release's programs")
+@needs_earlier_release
 def test_during_an_upgrade_a_backup_has_every_volume_and_says_that_their_moments_differ(monkeypatch):
     with contextlib.ExitStack() as stack:
         with monkeypatch.context() as earlier:

@@ -1,14 +1,11 @@
 """Work that an earlier release has begun, and that goes on under this one."""
-import os
 import subprocess
-from pathlib import Path
 
 import pytest
 from harness import BIN, local
-from harness.rigs.releases import release
+from harness.rigs.releases import EARLIER, needs_earlier_release, release
 
-EARLIER = Path(os.environ.get("AHEAD_EARLIER_BIN", "missing"))
-pytestmark = [pytest.mark.skipif(not EARLIER.is_dir(), reason="AHEAD_EARLIER_BIN must name programs of version 12 or later"),
+pytestmark = [needs_earlier_release,
               pytest.mark.parametrize("first", [pytest.param(EARLIER, id="earlier"), pytest.param(BIN, id="control")])]
 
 COUNTER = r"""
