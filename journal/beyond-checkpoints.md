@@ -20,13 +20,18 @@ A `semctl` that sets the value while the process holds the semaphore clears the 
 That did little for fakeroot: a package built both ways went from 34 s to 29. Each `stat` there is a message to a daemon, through a System V queue or a new TCP connection,
 and each message waits for its sender's guesses. The queue has a key by which any process of the user can reach it, so it cannot become a channel of the job's as a pipe does.
 
+**`mlock`.** A clone inherits no locks. The runtime remembers up to 256 pages that may be locked, asks the kernel about each before a fork (`msync` with `MS_INVALIDATE` gives `EBUSY`), and the checkpoint locks those before it parks.
+So gpg's keys stay out of swap in its checkpoints too.
+
+**`F_SETOWN` on a socket.** The relay passes its signals on during a rollback, as for a terminal. We first left the socket with the relay, but a sender within the job could tell the delay, so the resumed process takes it over.
+
 ## Left
 
 | Reason | Can it be ended? |
 |---|---|
-| System V memory, and named memory that only the job uses | Not exactly. Any process of the user can attach it by its key or name at any moment, and the kernel asks nobody. Memory with no name left [runs ahead](shared-memory.md). A segment marked with `IPC_RMID` can still be attached by its number on Linux |
-| `mlock` | Yes, and not built. A clone inherits no locks, so it would have to lock the same ranges as it parks, or a secret could reach swap. `munlock` is not trapped, so the ranges are not known |
-| `F_SETOWN`, but for one terminal | Yes, and not built. The relay could be the owner of a socket as it is of a terminal. Without a relay the signals that came meanwhile would be lost, and for a socket nothing tells how many there were |
+| System V memory, and named memory that only the job uses | It cannot be made the job's own: any process of the user can attach it by its key or name at any moment, and the kernel asks nobody. Linux allows that even after `IPC_RMID`. Named memory does not bar checkpoints: it is write-protected, and only a store waits. System V memory could be treated so too, if `shm_nattch` were hidden or waited for, since checkpoints would count in it. That is not built |
+| `mlockall`, or over 1 MiB of `mlock` | Not usefully. The checkpoint would have to lock its own copy of all of it, at every fork |
+| `F_SETOWN` for a pipe, for a second descriptor, or with `F_SETSIG` | The first two could be, with a list of owned descriptors. With `F_SETSIG` signals queue, and nothing tells how many a dead owner has missed |
 | `mq_notify`, `io_setup`, a timer of processor time | The kernel keeps a registration, a ring or a count for the real process, and has no call that reads it back |
 | Not dumpable | No. A rollback must trace the process to keep its pid and signals |
 | Pinned memory: a robust mutex held, `SIGSEGV` ignored | No. The kernel writes there, or would kill the process, where the runtime needs a fault |

@@ -112,12 +112,16 @@ std::string advice(const Account& account) {
       concat("ahead: the share waited ", account.barriers,
              " times for local effects, a round trip each, ", spelled(lost), " in all\n");
   std::map<std::string, uint64_t> tools;
+  uint64_t in_tmp = 0;
   for (const auto& [folder, count] : account.changed_folders) {
+    if (folder == "/tmp" || folder.starts_with("/tmp/")) in_tmp += count;
     const std::string tool = tool_folder_of(folder);
     const auto above = std::ranges::find_if(
         tools, [&](const auto& known) { return tool.starts_with(known.first + "/"); });
     if (!tool.empty()) (above == tools.end() ? tools[tool] : above->second) += count;
   }
+  if (in_tmp >= kLeastTurns && !job().settings.has_private_tmp)
+    text += "ahead: if no other program needs its files in /tmp, pass --private-tmp\n";
   std::multimap<uint64_t, std::string, std::greater<>> busiest;
   for (const auto& [folder, count] : tools) busiest.emplace(count, folder);
   std::string list;

@@ -14,6 +14,9 @@ using Place = Waits::Place;
 
 constexpr std::string_view kNoRemedy = "no option avoids this: each such call costs a round trip";
 
+constexpr std::string_view kRelayOutput =
+    "output is kept in step with the share: use `ahead shell`, or --relay-output";
+
 struct Remedy {
   std::array<std::string_view, 8> words;  // any of which the reason has
   std::string_view text;
@@ -53,13 +56,13 @@ std::string_view text_of(CloneObstacle obstacle) {
     case timer:
       return "it has a timer of processor time, or one that repeats a real-time signal";
     case locked_memory:
-      return "it has locked memory with mlock";
+      return "it has locked more than a megabyte of memory";
     case semaphore_to_undo:
       return "it holds a System V semaphore with SEM_UNDO";
     case message_notice:
       return "it has called mq_notify";
     case signal_owner:
-      return "it has asked for SIGIO with F_SETOWN";
+      return "it has asked for SIGIO with F_SETOWN, for a pipe or for several descriptors";
     case real_time_signal:
       return "it has been sent a real-time signal by kill";
     case lock_in_kernel:
@@ -98,13 +101,20 @@ std::string explain_obstacle(const Waits::Reason& subject) {
 
 std::string_view remedy_for_place(std::string_view reason, const Waits::Reason& subject) {
   const auto has = [&](std::string_view word) { return reason.find(word) != reason.npos; };
+  // The call is on the share, and what it waits for came before it.
+  if (has("local effects") || has("output before")) {
+    return job().copied.batches_in_step > job().journal.turns() / 2
+               ? kRelayOutput
+               : "the job alternates between the share and local disk or sockets; any folders that "
+                 "it could keep to itself are named below";
+  }
   if (subject.place == Place::local_file) {
     return std::string_view(subject.file).starts_with("/tmp/")
                ? "outsiders can see /tmp: pass --private-tmp, or keep it in $TMPDIR"
                : "outsiders can see it: keep it on the share or in $TMPDIR";
   }
   if (subject.place == Place::standard_stream && (has("output") || has("writing outside")))
-    return "output is kept in step with the share: use `ahead shell`, or --relay-output";
+    return kRelayOutput;
   if (subject.place == Place::share && has("mapped"))
     return "the file is mapped through the mount, so each call on it costs a round trip";
   return kNoRemedy;

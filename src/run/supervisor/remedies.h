@@ -1,5 +1,5 @@
-// What `--explain` says of each wait: what it was for, and what the user can do about it. Every
-// remedy is applied by a case of tests/system/jobs/test_remedies.py. A wait that has none says so.
+// What `--explain` says of each wait: what it was for, and what the user can do about it. A wait
+// that has no remedy says so. tests/system/jobs/test_remedies.py applies the options that it names.
 #pragma once
 
 #include <string>

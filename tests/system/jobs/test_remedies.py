@@ -40,6 +40,18 @@ def test_a_local_file_elsewhere(lab):
     assert "mkdir on local disk" not in explained(office, SCRATCH.format(".")).stats["waits"]
 
 
+def test_output_between_changes(lab):
+    office, script = lab.client("office"), "for n in $(seq 20); do echo $n; mkdir $$-$n; done"
+    assert "--relay-output" in remedy(explained(office, script), "local effects before a change")
+    assert "local effects before a change" not in explained(office, script, "--relay-output").stats["waits"]
+
+
+def test_turns_for_files_in_tmp(lab):
+    office, script = lab.client("office", "20ms"), "for n in $(seq 20); do echo $n >{}/file; mkdir $$-$n; done"
+    assert "in /tmp, pass --private-tmp" in office.run(script.format(lab.scratch), "--explain").errors
+    assert office.run(script.format("/tmp") + "; rm /tmp/file", "--private-tmp").stats["barriers"] == 0
+
+
 def test_a_cold_cache(lab):
     lab.client("centre").plain("mkdir one two; for name in one two; do head -c 5M /dev/urandom >$name/file; done")
     office = lab.client("office", "20ms")
@@ -64,7 +76,7 @@ def test_the_cap(lab):
     assert "the cap on unconfirmed state" not in explained(office, script, "--max-undo", "1GiB").stats["waits"]
 
 
-@pytest.mark.parametrize("step, cause", [("libc.mlock(ctypes.create_string_buffer(9), 9)", "it has locked memory with mlock"),
+@pytest.mark.parametrize("step, cause", [("libc.mlock(bytes(2**21), 2**21)", "it has locked more than a megabyte of memory"),
                                          ("libc.prctl(4, 0)", "it has made itself not dumpable")], ids=["mlock", "prctl"])
 def test_a_process_without_checkpoints_is_told_why(lab, step, cause):
     script = f"""{PYTHON} -c 'import ctypes, os; libc = ctypes.CDLL(None); assert {step} == 0; os.mkdir("made")'"""

@@ -1,4 +1,4 @@
-"""A process runs ahead under `ulimit -t`, and once it has given back a semaphore: see journal/beyond-checkpoints.md."""
+"""A process runs ahead with limits, semaphores, locked pages and owned sockets: see journal/beyond-checkpoints.md."""
 import signal
 
 import pytest
@@ -36,3 +36,23 @@ pause()
 word = open("header").read().strip()
 print(word, libc.semctl(number, 0, 12)), libc.semctl(number, 0, 0)""")).heal()
     assert job.output == f"{NEW} {int(is_held)}\n" and (WAITED in job.stats["waits"]) == is_held
+
+
+def test_locked_pages_are_still_locked_after_a_rollback(lab):
+    job = Stale(lab, guessing_python(lab, """import mmap
+memory = mmap.mmap(-1, 5 * 4096, mmap.MAP_PRIVATE); start = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+assert call(149, start, 4 * 4096) == call(150, start + 4096, 4096) == 0
+pause()
+print(is_fresh(), [int(call(26, start + page * 4096, 4096, 3) != 0) for page in range(5)])""")).heal()
+    assert job.output == "True [1, 0, 1, 1, 0]\n" and WAITED not in job.stats["waits"]
+
+
+def test_the_owner_of_a_socket_still_gets_its_signals_after_a_rollback(lab):
+    job = Stale(lab, guessing_python(lab, """import fcntl
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+(owned := socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", 0))
+fcntl.fcntl(owned, fcntl.F_SETOWN, os.getpid()), fcntl.fcntl(owned, fcntl.F_SETFL, os.O_ASYNC)
+pause()
+print(is_fresh()), socket.socket(type=socket.SOCK_DGRAM).sendto(b"news", owned.getsockname())
+print(signal.SIGIO in signal.sigpending(), fcntl.fcntl(owned, fcntl.F_GETOWN) == os.getpid())""")).heal()
+    assert job.output == "True\nTrue True\n" and WAITED not in job.stats["waits"]

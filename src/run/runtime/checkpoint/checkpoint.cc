@@ -9,6 +9,7 @@
 
 #include "run/policy/checkpoints.h"
 #include "run/runtime/checkpoint/child_checkpoint.h"
+#include "run/runtime/checkpoint/locked_pages.h"
 #include "run/runtime/checkpoint/terminal_owner.h"
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
@@ -98,9 +99,11 @@ bool clone_into(Checkpoint& checkpoint) {
   const bool may_clone = freeze_other_threads() &&
                          program().kept_by_kernel() == CloneObstacle::none &&
                          could_revive_threads() && state.is_current();
+  forget_unlocked_pages();
   const long pid = may_clone ? clone_for(checkpoint.pid) : -EAGAIN;
   if (pid == 0) {
     const pid_t before = program().real_pid;
+    lock_pages_again();
     park();
     forget_grants();
     resume_shared_signals(before);

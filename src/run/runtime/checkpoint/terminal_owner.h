@@ -4,6 +4,9 @@
 //
 // A terminal is therefore given the process's first pid. After a rollback that is its relay
 // (state/relay.h), which passes SIGIO on. Keys come from outside, so the delay cannot be told.
+//
+// One socket can take the terminal's place. Its sender may be in the job and expect the signal at
+// once, so the resumed process takes it over, and the relay only bridges the rollback.
 #pragma once
 
 #include <fcntl.h>

@@ -17,11 +17,12 @@ Place place_of_local(Path& name) {
   if (text.starts_with(job().settings.mount.text())) return Place::share;
   if (text.find(".staging/#") != text.npos) return name.cut_to(0), Place::local_file;
   const bool is_own = !hidden.empty() && (text.starts_with(hidden) || text.starts_with(shown));
-  const bool is_kernels = text.starts_with("/proc/") || text.starts_with("/sys/") ||
-                          text.starts_with("/memfd:") ||
+  const bool is_systems = text.starts_with("/proc/") || text.starts_with("/sys/") ||
+                          text.starts_with("/memfd:") || text.starts_with("/usr/") ||
+                          text.starts_with("/etc/") || text.starts_with("/lib") ||
                           (text.starts_with("/dev/") && !text.starts_with("/dev/shm/"));
   const bool is_in_private_tmp = job().settings.has_private_tmp && text.starts_with("/tmp/");
-  return is_own || is_kernels || is_in_private_tmp || !text.starts_with('/') ? Place::other
+  return is_own || is_systems || is_in_private_tmp || !text.starts_with('/') ? Place::other
                                                                              : Place::local_file;
 }
 

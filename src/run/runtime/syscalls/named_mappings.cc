@@ -23,7 +23,10 @@ namespace {
   if (file.kind != Descriptor::Kind::local || !file.may_write() ||
       job().settings.shares_java_counters)
     return false;
+  // The name of a file with held changes can take a wait, which the job's own memory is spared.
   Path path;
+  if (file.zone == Zone::own || kernel_path_of(fd, path) < 0 || is_below(path.text(), "/dev/shm"))
+    return false;
   if (retry_on_restart([&] { return link_text_of_local(fd, path); }) < 0) return false;
   show_temp_folder(path);
   return path.text().starts_with("/tmp/hsperfdata_");

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "run/runtime/checkpoint/locked_pages.h"
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/upcalls.h"
@@ -82,8 +83,8 @@ constexpr Rule kRules[] = {
     // Memory. The filter lets private anonymous mmap through, and munmap, mprotect, msync and madvise nearly always.
     UNTRAPPED(brk), OWN(undoable, munmap) | kChangesOpenFiles | kFinishesWrites, OWN(harmless, mprotect),
     OWN(harmless, mremap), Rule{SYS_mincore, "mincore", untrapped, handle<sys_mincore>, "", true},
-    BY(undoable, msync, sys_msync) | kFinishesWrites, BY(waits, mlock, claim_for_real_process),
-    BY(waits, mlock2, claim_for_real_process),
+    BY(undoable, msync, sys_msync) | kFinishesWrites, OWN(waits, mlock),
+    BY(waits, mlock2, sys_mlock),
     BY(waits, mlockall, claim_for_real_process), UNTRAPPED(munlock),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), STORES(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), BY(harmless, pkey_mprotect, sys_mprotect),
@@ -179,7 +180,8 @@ constexpr Rule kRules[] = {
     REFUSED(rseq), OWN(undoable, pidfd_open), OWN(undoable, pidfd_send_signal), REFUSED(seccomp), REFUSED(unshare), REFUSED(setns),
     REFUSED(chroot), REFUSED(pivot_root), REFUSED(landlock_create_ruleset), REFUSED(futex_waitv),
     REFUSED(futex_wake), REFUSED(futex_wait), REFUSED(futex_requeue),
-    OWN(waits, semop), BY(waits, semtimedop, sys_semop), BY(waits, mq_notify, claim_for_real_process),
+    OWN(waits, semop), BY(waits, semtimedop, sys_semop), WAITS(msgsnd, ""), WAITS(msgrcv, ""),
+    BY(waits, mq_notify, claim_for_real_process),
 
     // Users, and the machine.
     OWN(waits, capset),
