@@ -54,6 +54,7 @@ three entries below are the place to start.
 | [fewer-turns-on-local-disk](fewer-turns-on-local-disk.md) | How does a job get a `/tmp` of its own without a mount, and why is a JVM refused its counters? |
 | [large-processes](large-processes.md) | How does a process that is larger than the cap run ahead? |
 | [shared-memory](shared-memory.md) | How do processes that share memory run ahead, and go back, together? |
+| [claimed-mappings](claimed-mappings.md) | How can a job keep a mapped file's pages to itself, and neither tear nor lose a store? |
 | [mappings](mappings.md) | How do those lose no store and keep no outsider waiting, and who knows what is mapped? |
 | [build-speed](build-speed.md) | Where does the main job's time go, and what won some of it back? |
 | [token-race](token-race.md) | Why did a checkpoint of a millisecond leave cores idle for seventy? |

@@ -196,6 +196,7 @@ class Daemon final : public Client {
               });
             }};
   }
+  Claims& claims() override { return jobs_.claims(); }
   bool try_to_close_to_jobs(Ino file) override {
     return call<bool>([&](auto done) { done(jobs_.mapped_files().try_to_close(file)); });
   }

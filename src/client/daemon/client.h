@@ -16,6 +16,7 @@
 #include "client/daemon/saved_changes.h"
 #include "client/daemon/temp_recovery.h"
 #include "client/daemon/vacated_names.h"
+#include "client/mount_state/claims.h"
 #include "client/mount_state/earlier_writes.h"
 #include "client/mount_state/lossy_files.h"
 #include "client/mount_state/mapped_files.h"
@@ -97,6 +98,7 @@ class Client {
   // While the result lasts, the file is one of the LossyFiles.
   virtual std::shared_ptr<void> note_lossy_file(Ino file) = 0;
   virtual void heed_untold_losses(ConcernsLoss concerns_loss) = 0;
+  virtual Claims& claims() = 0;
   // While the result lasts, the file is one of the MappedFiles, and jobs can see that.
   virtual std::shared_ptr<void> note_mapped_file(Ino file, SaveStores save_stores) = 0;
   // Comes after that, until it gives true. No job's write can then go round the file's pages.

@@ -67,6 +67,8 @@ struct ClientConfig {
     std::string notes_folder;  // the same for each client that this user is given
   };
   std::optional<Guest> guest;
+  // Nor is this. One user's job could keep another user's `open` waiting with a claim.
+  bool is_on_shared_host = false;
 
   // For what the next daemon must know: the locks, the jobs and the retired servers.
   const std::string& notes_folder() const { return guest ? guest->notes_folder : folder; }

@@ -361,7 +361,7 @@ void JobServer::send_unsent(const JobPtr& job) {
   barred_jobs_.insert(job);
   for (; !job->unsent.empty(); job->unsent.pop_front()) {
     UnsentBatch& next = job->unsent.front();
-    if (awaits_stores(*job, next, wake) || is_barred(*job, next) ||
+    if (awaits_claims(next) || awaits_stores(*job, next, wake) || is_barred(*job, next) ||
         !locks.may_job_release(*job->stream, next.follows, wake) ||
         awaits_turn_for_long_write(*job, next, wake))
       return;

@@ -15,6 +15,7 @@
 #include "client/daemon/temp_recovery.h"
 #include "client/daemon/vacated_names.h"
 #include "client/fetch/warmer.h"
+#include "client/mount_state/claims.h"
 #include "client/mount_state/lossy_files.h"
 #include "client/mount_state/mapped_files.h"
 #include "wire/net/plain_socket.h"
@@ -45,7 +46,10 @@ class JobServer {
         notes_(config.notes_folder()),
         local_user_(config.guest ? config.guest->uid : ::geteuid()),
         acceptor_(io),
-        retry_(io) {}
+        retry_(io),
+        claims_(engine.cache().index().lease_table(), engine.cache().index().path(),
+                !config.is_on_shared_host,
+                [this, &io] { asio::post(io, [this] { report_trouble(); }); }) {}
 
   // `folder` is the client's, which the caller has locked.
   Status listen(const Fd& folder);
@@ -68,6 +72,7 @@ class JobServer {
   // Whether a batch of that job's stream may yet be submitted.
   bool may_send_more(StreamId stream) const;
   LossyFiles& lossy_files() { return lossy_files_; }
+  Claims& claims() { return claims_; }
   MappedFiles& mapped_files() { return mapped_files_; }
   void correct_names_by(CorrectNames correct) { correct_names_ = std::move(correct); }
   uint64_t running() const { return running_; }  // for any thread
@@ -86,6 +91,7 @@ class JobServer {
     uint64_t follows_writes = 0;  // see UnsavedWrites::serial
     // Whether the stores to mappings that come before it are saved, once that has been asked for.
     std::shared_ptr<std::atomic<bool>> has_stores;
+    std::map<Ino, Claims::Held> recalls;  // of other jobs' claims
   };
 
   struct UnsavedWrites {
@@ -153,6 +159,7 @@ class JobServer {
   bool overtakes_writes(const Step& step, const UnsentBatch& unsent) const;
   bool is_barred(const Job& job, const UnsentBatch& unsent) const;
   bool awaits_stores(const Job& job, UnsentBatch& unsent, const std::function<void()>& wake);
+  bool awaits_claims(UnsentBatch& unsent);
   // See HeldLocks::may_job_send_part.
   bool awaits_turn_for_long_write(const Job& job, const UnsentBatch& unsent,
                                   const std::function<void()>& wake);
@@ -208,6 +215,8 @@ class JobServer {
   const uid_t local_user_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;
+  Claims claims_;
+  bool looks_at_claims_soon_ = false;
   std::list<JobPtr> jobs_;
   std::multiset<Ino> barred_files_;
   std::map<Ino, std::deque<UnsavedWrites>> unsaved_writes_;

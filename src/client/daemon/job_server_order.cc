@@ -147,6 +147,23 @@ void JobServer::await_corrected_names(const JobPtr& job, const std::vector<Vacat
   });
 }
 
+// Nothing tells when a job lets go of a claim, so this looks again in a moment.
+bool JobServer::awaits_claims(UnsentBatch& unsent) {
+  const std::vector<Ino> files =
+      running_ > 1 ? claims_.in_way_of(unsent.batch) : std::vector<Ino>();
+  for (const Ino file : files) {
+    if (!unsent.recalls.contains(file)) unsent.recalls[file] = claims_.recall(file);
+  }
+  if (files.empty() || std::exchange(looks_at_claims_soon_, true)) return !files.empty();
+  const auto timer =
+      std::make_shared<asio::steady_timer>(retry_.get_executor(), std::chrono::milliseconds(1));
+  timer->async_wait([this, timer](std::error_code) {
+    looks_at_claims_soon_ = false;
+    send_barred();
+  });
+  return true;
+}
+
 bool JobServer::awaits_turn_for_long_write(const Job& job, const UnsentBatch& unsent,
                                            const std::function<void()>& wake) {
   for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {

@@ -9,6 +9,7 @@
 
 #include "fs/volume.h"
 #include "run/policy/switches.h"
+#include "run/state/claimed_files.h"
 #include "run/state/copied_output.h"
 #include "run/state/failure.h"
 #include "run/state/family.h"
@@ -298,6 +299,7 @@ struct Job {
   Processes processes;
   Table<Zygote> zygotes;
   Regions regions;
+  ClaimedFiles claimed;
   OwnLocks locks;
   LocalLocks local_locks;
   Overlay overlay;

@@ -109,6 +109,15 @@ struct ChildNews {
   int status = 0;
 };
 
+// A robust mutex in a claimed file that a thread has held: see runtime/mm/claimed_mutexes.h.
+struct ClaimedMutex {
+  bool operator==(const ClaimedMutex&) const = default;
+
+  Ino ino{};
+  uint64_t offset = 0;  // of its futex
+  pid_t holder = 0;
+};
+
 struct Hold {
   Link<Hold> link;
   Description* description = nullptr;
@@ -367,6 +376,8 @@ struct Process {
   bool is_beside_lost_stores = false;     // see LostStores::add_for_ended_mount()
   std::atomic<MountLoss> ended_for{};     // it is killing itself: see end_in_doubt()
   std::atomic<bool> has_recalls = false;  // others want its grants: run/state/regions.h
+  ClaimedMutex claimed_mutexes[6];        // no rollback takes any away
+  pid_t mutex_watcher = 0;                // see runtime/syscalls/mutexes.h
   // It is stopped, and each of its threads will see to those before it runs on.
   std::atomic<bool> is_bound_to_heed = false;
   EventCount came_to_rest;  // notified when it falls asleep or ends

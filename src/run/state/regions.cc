@@ -73,7 +73,9 @@ Grant& Region::grant(Process& process, Access access) {
 void Region::lower(Grant& grant, Access access) {
   AHEAD_CHECK(access <= Access::read);
   Process& process = *grant.process;
-  if (grant.access == Access::own) {
+  if (grant.access == Access::own && file) {
+    file->seal();
+  } else if (grant.access == Access::own) {
     // Its last stores may come of anything that it has learned since its first.
     stores.supersede(add_step(process, RegionStep::What::touch));
   }
@@ -108,6 +110,8 @@ RegionStep& Region::add_step(Process& actor, RegionStep::What what) {
   return step;
 }
 
+bool Regions::is_full() const { return count_ - job().claimed.count() >= kMaxRegions; }
+
 Region* Regions::find(FileId id) const {
   return by_file_.find(id.key(), [&](const Region& one) { return one.id == id; });
 }
@@ -141,6 +145,7 @@ void Regions::end(Region& region) {
   for (FutexWaiter& waiter : waiters) {
     if (waiter.region == &region) remove(waiter);
   }
+  if (region.file) job().claimed.end(*region.file);
   all_.remove(region);
   count_--;
   if (region.id != FileId{}) by_file_.remove(region);
@@ -173,6 +178,7 @@ void Regions::discard_grants_of(Process& process) {
   for (Region& region : all_) {
     Grant* const grant = region.grant_of(process);
     if (!grant) continue;
+    if (region.file && grant->access == Access::own) region.file->discard_open_writes();
     grant->access = Access::read;  // so that its stores leave no record
     region.lower(*grant, Access::none);
   }

@@ -6,6 +6,9 @@
 // nobody else has any access. So whoever comes next faults, and takes on the owner's dependencies
 // just as the reader of a pipe does.
 //
+// A mapped file of the share has grants and futexes in the same way, but keeps its stores in
+// another: see run/state/claimed_files.h. What follows is about all other regions.
+//
 // A region is anonymous memory, a memfd, or a file in /dev/shm such as a POSIX semaphore. Its pages
 // are the kernel's. The journal keeps the old bytes of each piece that an owner stores to.
 // Committed processes need no such care, and store side by side at full speed. If an outsider could
@@ -25,9 +28,13 @@
 
 namespace ahead::run {
 
+struct ClaimedFile;
 struct Region;
 
 enum class Access : uint8_t { none, read, write, own };
+
+// What a process waits for until others have given up their grants.
+inline constexpr char kRecallWait[] = "memory that another process has mapped";
 
 struct Grant {
   Link<Grant> link;
@@ -95,6 +102,7 @@ struct Region {
   size_t length = 0;                   // in whole pages
   List<Grant> grants;
   WriterStamp futexes;
+  ClaimedFile* file = nullptr;  // if these are the pages of a file of the share
   uint32_t idle_transfers = 0;  // in a row, to processes that had made no call since their last
 
   // The supervisor puts old bytes back through the description's `kernel_fd`.
@@ -109,7 +117,8 @@ struct Region {
 class Regions {
  public:
   const List<Region>& all() const REQUIRES_JOB_LOCK { return all_; }
-  bool is_full() const { return count_ >= kMaxRegions; }
+  // Claimed files have a limit of their own.
+  bool is_full() const;
   // Needs no lock, and may say yes without cause.
   bool might_have(FileId id) const { return by_file_.might_have(id.key()); }
 

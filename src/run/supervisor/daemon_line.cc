@@ -160,7 +160,8 @@ void DaemonLine::move_job_over() {
   if (!is_same_daemon_) move_to_new_cache();
   offer_exit_file(client_);
   client_.socket.close_passed();
-  settings.stream = static_cast<uint64_t>(welcome.stream);
+  const uint64_t former = std::exchange(settings.stream, static_cast<uint64_t>(welcome.stream));
+  for (ClaimedFile& file : job().claimed.all()) file.claim_again(former);
   if (settings.lease_reader != LeaseReader{})
     settings.lease_reader = LeaseReader{welcome.lease_reader};
   job().inos = {};

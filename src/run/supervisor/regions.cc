@@ -43,6 +43,13 @@ void answer_for_stopped(Process& process) REQUIRES_JOB_LOCK {
   job().regions.changes.notify();
 }
 
+bool holds_claimed_pages(const Process& process) REQUIRES_JOB_LOCK {
+  for (const ClaimedFile& file : job().claimed.all()) {
+    if (file.region->grant_of(process)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool regions_need_watching() { return job().regions.has_open_recalls; }
@@ -53,6 +60,9 @@ void watch_regions() {
   job().processes.for_each([](Process& process) REQUIRES_JOB_LOCK {
     if (process.has_recalls && process.real_pid && bind_to_heed(process))
       answer_for_stopped(process);
+    // The reminder may have gone to a thread that the mount keeps waiting for this very recall.
+    if (process.has_recalls && process.calls_on_mount > 0 && holds_claimed_pages(process))
+      remind_every_thread(process.real_pid);
   });
   job().regions.changes.notify();  // so that those who still wait ask again
 }

@@ -94,6 +94,10 @@ struct LeaseTable {
   LostPages lost_pages;
   // When the mount last gave out bytes of a file that a job has open there, by CLOCK_BOOTTIME.
   std::atomic<Time> read_on_mount_at;
+  // See client/mount_state/claims.h. The files that are in use on the mount, those of them that may
+  // be changed there, and those whose claims somebody is waiting for.
+  std::atomic<bool> grants_claims;
+  FileFilter<1 << 16> opened, opened_to_write, recalled;
 };
 
 // The mount, or one job.

@@ -19,8 +19,10 @@ print("ready"), sys.stdin.readline()
 pages[:5] = b"STALE"; pages.flush()"""),
 }
 # It takes its cue through memory, since any output would save its store. The file is too large to be saved unasked.
+# Only the mount serves an executable mapping. A job that has the pages itself could not tell the cue of an unsaved store.
 UNSAVED_STORE = "truncate -s 40M data; " + python("""import mmap, os, time
-pages, cue = (mmap.mmap(os.open(path, os.O_RDWR), 0) for path in ["data", os.environ["CUE"]])
+pages = mmap.mmap(os.open("data", os.O_RDWR), 0, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+cue = mmap.mmap(os.open(os.environ["CUE"], os.O_RDWR), 0)
 if os.environ["MAPPER"] == "child" and os.fork(): os._exit(0)
 pages[0], print("ready", flush=True)
 while not cue[0]: pass

@@ -64,14 +64,17 @@ def test_a_job_whose_first_guess_fails_after_a_restart_keeps_its_working_folder(
                  id="blocked"),
     pytest.param("os.write(1, memoryview(pages)[-1:])", id="write")])
 @pytest.mark.parametrize("ending", ["stop", "kill"])
-def test_a_page_that_a_reader_is_waiting_for_comes_from_the_next_mount(lab, use, ending):
+@pytest.mark.parametrize("is_on_mount", [True, False], ids=["mount", "claimed"])
+def test_a_page_that_a_reader_is_waiting_for_comes_from_the_next_mount(lab, use, ending, is_on_mount):
+    """Only the mount serves an executable mapping."""
+    protection = "mmap.PROT_READ" + " | mmap.PROT_EXEC" * is_on_mount
     office = lab.client("office")
     lab.client("centre").plain("head -c 8M /dev/urandom >data; printf A >>data")
-    job = start_ready(office, pausing_python(lab, f"""pages = mmap.mmap(os.open("data", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    job = start_ready(office, pausing_python(lab, f"""pages = mmap.mmap(os.open("data", os.O_RDONLY), 0, prot={protection})
 pause()
 {use}"""))
     office.link("--cut"), job.tell()
-    eventually(lambda: "D" in processes(job).values())
+    eventually(lambda: "D" in processes(job).values()) if is_on_mount else await_rest(job)
     office.daemon(ending), office.link("--heal"), office.daemon("start")
     assert job.finish().output == "A"
 
@@ -79,7 +82,8 @@ pause()
 CHANGES = {
     "write": ("3>file", "", "os.write(3, line)"),
     "output": ("2>file", "", "os.write(2, line)"),
-    "mapped": ("", "os.ftruncate(file := os.open('file', os.O_RDWR), 1); pages = mmap.mmap(file, 1, prot=mmap.PROT_READ)",
+    "mapped": ("", "os.ftruncate(file := os.open('file', os.O_RDWR), 1); "
+               "pages = mmap.mmap(file, 1, prot=mmap.PROT_READ | mmap.PROT_EXEC)",
                "os.write(file, line)"),
     "attribute": ("3>file", "", "os.setxattr(3, 'user.n', b'', os.XATTR_CREATE), os.removexattr(3, 'user.n'), os.write(3, line)")}
 

@@ -5,6 +5,8 @@ import pytest
 from harness.rigs.restart import LOST_STORES, assert_ended_for, pausing_python, restart_daemon, start_ready
 
 WRITABLE = "mmap.PROT_READ | mmap.PROT_WRITE"
+ON_THE_MOUNT = " | mmap.PROT_EXEC"  # which only the mount serves
+EITHER_WAY = pytest.mark.parametrize("way", [ON_THE_MOUNT, ""], ids=["mount", "claimed"])
 
 
 def catch_next_call(client, job, ending):
@@ -24,7 +26,7 @@ def start_mapper(lab, office, protection, text):
 def test_a_writable_mapping_ends_its_job_and_undoes_no_save_of_a_colleague(lab, use, ending):
     """P10, P12, P186. It does not wait for the next daemon to find that out."""
     office, centre = lab.client("office"), lab.client("centre")
-    job = start_mapper(lab, office, WRITABLE, f"{use}, pause()")
+    job = start_mapper(lab, office, WRITABLE + ON_THE_MOUNT, f"{use}, pause()")
     office.daemon(ending), job.process.wait(60)
     centre.plain("touch -r file time; printf theirs 1<>file; touch -r time file"), office.daemon("start")
     assert_ended_for(job.finish(None), LOST_STORES)
@@ -32,17 +34,20 @@ def test_a_writable_mapping_ends_its_job_and_undoes_no_save_of_a_colleague(lab, 
 
 
 @pytest.mark.parametrize("ending", ["stop", "kill"])
-def test_a_read_only_mapping_moves_to_the_next_mount(lab, ending):
+@EITHER_WAY
+def test_a_read_only_mapping_moves_to_the_next_mount(lab, ending, way):
     """P186. It makes no call meanwhile."""
     office, centre = lab.client("office"), lab.client("centre")
-    job = start_mapper(lab, office, "mmap.PROT_READ", 'pages[:], print("ready", flush=True)\nwhile pages[:] != b"theirs": pass')
+    job = start_mapper(lab, office, "mmap.PROT_READ" + way,
+                       'pages[:], print("ready", flush=True)\nwhile pages[:] != b"theirs": pass')
     office.daemon(ending), centre.plain("printf theirs 1<>file"), office.daemon("start")
     job.finish(timeout=60)
 
 
-def test_a_job_that_has_unmapped_its_file_outlasts_a_restart(lab):
+@EITHER_WAY
+def test_a_job_that_has_unmapped_its_file_outlasts_a_restart(lab, way):
     office = lab.client("office")
-    job = start_mapper(lab, office, WRITABLE, "pages.write(b'own'), pages.close(), pause(), os.rename('file', 'done')")
+    job = start_mapper(lab, office, WRITABLE + way, "pages.write(b'own'), pages.close(), pause(), os.rename('file', 'done')")
     restart_daemon(office, "kill"), job.tell(), job.finish()
     assert office.plain("cat done").output == "ownore"
 

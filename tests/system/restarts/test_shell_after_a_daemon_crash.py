@@ -5,7 +5,8 @@ from harness.rigs.restart import IN_DOUBT, LOST_SOCKET, LOST_STORES, pausing_pyt
 from harness.terminal import Terminal
 
 pytestmark = pytest.mark.lab(leases=False)
-MAPS = 'pages = mmap.mmap(file := os.open("data", os.O_RDWR), 0); pages[0] = 65\n'
+# Only the mount serves an executable mapping.
+MAPS = 'pages = mmap.mmap(file := os.open("data", os.O_RDWR), 0, prot=mmap.PROT_WRITE | mmap.PROT_EXEC); pages[0] = 65\n'
 WAITS = 'print("has", 6 * 7, flush=True), time.sleep(600)'
 
 
@@ -50,7 +51,7 @@ os.wait(), subprocess.run(["rm", "original"]), os.unlink("original")""")
 
 
 @pytest.mark.parametrize("prelude, of_shell, of_writer", [
-    pytest.param("mmap.mmap(1, 0, prot=mmap.PROT_READ)", "", "1<>data", id="mapped"),
+    pytest.param("mmap.mmap(1, 0, prot=mmap.PROT_READ | mmap.PROT_EXEC)", "", "1<>data", id="mapped"),
     pytest.param("os.system('setpriv true')", "", "1<>data", id="handed over"),
     pytest.param("None", "3<>data", ">&3", id="inherited")])
 def test_only_the_writer_of_an_unanswered_write_is_killed(lab, prelude, of_shell, of_writer):

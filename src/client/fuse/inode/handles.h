@@ -31,6 +31,7 @@ struct Handle {
   uint64_t node = 0;  // the FUSE node that it was opened through
   std::shared_ptr<OpenInode> inode;
   std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it runs, or could be mapped for writing
+  std::shared_ptr<void> use;                           // see Claims::note_use
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
   // To ask for a file's flags, the kernel opens it by itself. It then drops no pages, and sends no
   // FLUSH.

@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 #include "base/log.h"
+#include "client/fuse/ops/claim_waits.h"
 #include "client/fuse/ops/operations.h"
 #include "client/fuse/state/other_users.h"
 #include "client/fuse/state/shared_host.h"
@@ -405,6 +406,8 @@ void note_writer(MountState& mount, Handle& handle, pid_t thread) {
 }
 
 Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) {
+  const Result<FileUse> use = use_file(request, ino, true);
+  AHEAD_TRY(use);
   const auto kernel = request.mount.kernel_files.find(ino);
   const auto open = kernel ? request.mount.handles.open_inode(ino) : nullptr;
   for (const auto& opener : kernel ? kernel->openers() : decltype(kernel->openers()){}) {

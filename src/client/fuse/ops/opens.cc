@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "client/fuse/ops/claim_waits.h"
 #include "client/fuse/ops/operations.h"
 #include "client/fuse/state/lock_notes.h"
 #include "client/fuse/state/other_users.h"
@@ -107,6 +108,12 @@ void expect_stores(MountState& mount, Handle& handle, fuse_file_info& file) {
 }
 
 Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fuse_file_info& file) {
+  Result<FileUse> use = use_file(request, inode.ino, (file.flags & O_ACCMODE) != O_RDONLY);
+  AHEAD_TRY(use);
+  if (use->has_waited) {
+    tell_size(request.mount, inode.ino);
+    AHEAD_TRY(assign(inode, request.mount.share.inode(inode.ino)));
+  }
   auto locked = (file.flags & O_ACCMODE) == O_RDWR ? request.mount.advisory_locks.add(inode.ino)
                                                    : std::unique_ptr<AdvisoryLocks::Held>();
   AHEAD_TRY(locked);
@@ -120,6 +127,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
   request.mount.echoes.note_opened(request.thread);
   handle->advisory_lock = std::move(*locked);
+  handle->use = std::move(use->held);
   handle->runs = file.flags & kOpenedToExecute;
   handle->may_be_kernels = file.flags == O_RDONLY;  // others have O_LARGEFILE at least, as a rule
   handle->opener = request.thread;
@@ -209,6 +217,9 @@ Result<Inode> create_or_admit(Request& request, fuse_ino_t folder, const char* n
     if (created || created.error().code != EEXIST || (flags & O_EXCL)) return created;
     const Result<Inode> found = request.mount.share.fresh_name(ino_of(folder), name);
     AHEAD_TRY(found);
+    // The kernel has the folder locked, and a job's verdict may be waiting for that.
+    if (found->is_file() && request.mount.share.client().claims().is_in_way(found->ino, false))
+      return Error{ESTALE};
     if (found->is_file()) return admit(request, found->ino, flags);
     if (found->ino != Ino::none) return Error{found->is_folder() ? EISDIR : ESTALE};
   }

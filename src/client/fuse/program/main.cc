@@ -71,6 +71,7 @@ Status run(const Arguments& arguments) {
   if (!is_gateway) await_end_of_unmounted_daemon(config->folder);
   const auto keeper = ExitKeeper::start(config->folder);
   AHEAD_TRY(keeper);
+  config->is_on_shared_host = holder && holder->host;
   std::unique_ptr<SharedHost> host;
   std::unique_ptr<Client> client;
   const auto connect = [&] {

@@ -84,6 +84,7 @@ struct ExecPersistentState {
   bool stops_itself = false;                 // see kernel/job_control.h
   bool asked_for_no_new_privileges = false;  // the kernel cannot tell: the filter needs that too
   bool traps_all_memory_calls = false;       // see mm/table.h
+  bool traps_wide_arena = false;             // see arena.h
   bool touches_outside = false;              // outsiders can tell when its descriptors close
   uint64_t ignored = 0;                      // signals
   uint64_t ignored_on_a_guess = 0;           // of those: see settle_ignored_signals()

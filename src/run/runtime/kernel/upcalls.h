@@ -43,6 +43,9 @@ bool is_held_by_mapping(const Description& description);
 void heed_recalls();
 // Before a stall, during which the process could heed none.
 void give_up_regions();
+// The same for the job's own pages of mapped files, which is always possible:
+// mm/claimed_mappings.h.
+void close_claimed_files();
 // Lifts all protection, and waits if need be. It is for a thread that is about to be unable to
 // fault.
 void open_shared_memory();

@@ -146,8 +146,7 @@ long need_event_or_pause(EventCount& event_count) {
 }
 
 long need_recall() {
-  return need(Need::Kind::recall, "memory that another process has mapped",
-              job().regions.changes.prepare_wait());
+  return need(Need::Kind::recall, kRecallWait, job().regions.changes.prepare_wait());
 }
 
 long need_progress(const char* reason) {
@@ -358,6 +357,12 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
   if (!thread().interrupted) return result == -EINTR ? 0 : result;
   if (wanted) deliver_under_mask(mask);
   return -EINTR;
+}
+
+MayWaitOnMount::MayWaitOnMount() {
+  process().calls_on_mount++;
+  // The mount may be waiting for a claim of this job's, or of a job that waits for one.
+  if (program().shares_memory) close_claimed_files();
 }
 
 long call_outside(const SyscallArgs& call) {

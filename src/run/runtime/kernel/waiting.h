@@ -144,7 +144,7 @@ long call_on_files(const SyscallArgs& call);
 // supervisor has nothing on its way then, but must still give up if the job is told to end.
 class MayWaitOnMount {
  public:
-  MayWaitOnMount() { process().calls_on_mount++; }
+  MayWaitOnMount();
   MayWaitOnMount(const MayWaitOnMount&) = delete;
   ~MayWaitOnMount() { process().calls_on_mount--; }
 };

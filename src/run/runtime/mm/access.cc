@@ -6,6 +6,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/mm/claimed_mappings.h"
 #include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/vfs/local.h"
@@ -253,11 +254,13 @@ bool close_region(const Region& region) {
 }
 
 bool close_all_regions() {
+  close_claimed_files();
   return lower_access(Access::none, [](const Mapping& one) { return one.region != nullptr; });
 }
 
 long gain_access(char* address, bool to_store) {
   heed_recalls();
+  if (claimed_at(address)) return std::min(open_claimed(address, to_store), 0L);
   Mapping* const mapping = guarded_at(address);
   if (!mapping) return 0;
   if (mapping->access == Access::write || (!to_store && mapping->access != Access::none)) return 0;
@@ -291,6 +294,12 @@ bool handle_memory_fault(int signal, const siginfo_t& info) {
 
 void open_shared_memory() {
   const ParentsTable table;
+  move_all_to_mount();
+  open_guarded_memory();
+}
+
+void open_guarded_memory() {
+  const ParentsTable table;
   if (!mapping_summary().is_guarded) return;
   const Pin pin;
   stop_lock_free_stats();
@@ -309,8 +318,9 @@ void settle_shared_memory() {
   if (has_unordered_loads && !is_committed())
     retry_on_restart([] { return wait_until_committed("shared memory"); });
   if (!program().mappings || !program().shares_memory) return;
+  settle_claimed_mappings();
   if (mapping_summary().has_closed && (cannot_fault() || holds_robust_mutex(thread())))
-    open_shared_memory();
+    open_guarded_memory();
   if (is_committed()) return;
   const auto shows_stores = [](const Mapping& one) { return one.access == Access::write; };
   const auto shows_outsiders = [](const Mapping& one) { return one.shows_outsiders(); };
@@ -325,10 +335,11 @@ void heed_recalls() {
   AHEAD_CHECK(!thread().waits_at_end);
   const bool was_stopped = me.is_bound_to_heed.exchange(false);
   if (!program().mappings) return;
+  heed_claim_recalls();
   follow_mount();
   for (size_t i = 0; i < all_mappings().size(); i++) {
     Region* const region = all_mappings()[i].region;
-    if (!region || all_mappings()[i].access == Access::none) continue;
+    if (!region || region->file || all_mappings()[i].access == Access::none) continue;
     Grant grant;
     if (const JobLock lock; const Grant* mine = region->grant_of(me)) grant = *mine;
     if (grant.access == Access::none) set_access(*region, Access::none);  // by the supervisor
@@ -339,10 +350,11 @@ void heed_recalls() {
     if (Grant* mine = region->grant_of(me)) mine->is_refused = true, mine->wanted_since = 0;
     job().regions.changes.notify();
   }
-  if (was_stopped && is_pinned()) open_shared_memory();
+  if (was_stopped && is_pinned()) open_guarded_memory();
 }
 
 void give_up_regions() {
+  close_claimed_files();
   // A call without a clone may be undone, and would take the record of earlier stores with it.
   if (thread().waits_at_end || thread().awaits_verdict) return;
   if (!program().mappings) return;
@@ -361,6 +373,7 @@ void give_up_regions() {
 bool close_for_checkpoint() {
   if (!program().shares_memory) return true;
   if (!program().mappings) return false;
+  close_claimed_files(Access::own);
   const bool is_closed = lower_access(
       Access::read, [](const Mapping& one) { return one.state == Mapping::State::real; });
   // Other threads must make no store that the rollback of this one call would undo.
@@ -373,6 +386,8 @@ void forget_grants() {
   for (Mapping& mapping : all_mappings()) {
     if (mapping.region && mapping.access != Access::none) protect(mapping, Access::none);
   }
+  program().mappings->claims.has_grants = false;
+  program().mappings->claims.first_open = 0;
   program().mappings->summarise();
 }
 

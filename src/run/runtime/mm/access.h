@@ -63,7 +63,11 @@ inline Mapping* guarded_at(const void* address) {
 long call_with_shared_memory(const SyscallArgs& call, long (*run)(const SyscallArgs&));
 long call_pinned(const SyscallArgs& call, long (*run)(const SyscallArgs&));
 
-// Gets `read` or the right to store at this address, in a guarded mapping. Any wait is a kRestart.
+// As open_shared_memory(), but claimed mappings stay as they are.
+void open_guarded_memory();
+
+// Gets `read` or the right to store at this address, in a guarded or claimed mapping. Any wait is a
+// kRestart.
 long gain_access(char* address, bool to_store);
 // Sets the real protection of the region's mappings, or of one without a region.
 void set_access(const Region& region, Access access);

@@ -24,20 +24,8 @@ class Standstill {
   }
 };
 
-long reopen(const Mapping& mapping) {
-  return retry_on_restart([&] {
-    return outlast_outage(mapping.ino, [&] {
-      Path path;
-      set_path_by_inode(path, mapping.ino);
-      const int access = mapping.may_write ? O_RDWR : O_RDONLY;
-      const long file = open_own(path.c_str(), access | kKeepsLocks);
-      return file == -EACCES ? open_own(path.c_str(), O_RDONLY | kKeepsLocks) : file;
-    });
-  });
-}
-
 void move(const Mapping& mapping) {
-  const OwnedFd file(reopen(mapping));
+  const OwnedFd file(reopen_mapped_file(mapping));
   // Nothing newer can be had of a file that has gone or been closed to us.
   constexpr long kMayStay[] = {-ENOENT, -ESTALE, -EACCES};
   if (!mapping.may_write && std::ranges::count(kMayStay, file.get()) > 0) return;
@@ -75,6 +63,18 @@ bool may_follow_mount() {
 }
 
 }  // namespace
+
+long reopen_mapped_file(const Mapping& mapping) {
+  return retry_on_restart([&] {
+    return outlast_outage(mapping.ino, [&] {
+      Path path;
+      set_path_by_inode(path, mapping.ino);
+      const int access = mapping.may_write ? O_RDWR : O_RDONLY;
+      const long file = open_own(path.c_str(), access | kKeepsLocks);
+      return file == -EACCES ? open_own(path.c_str(), O_RDONLY | kKeepsLocks) : file;
+    });
+  });
+}
 
 void follow_mount() {
   if (may_follow_mount() && (is_daemon_away() || has_ended(program().mappings->mount)))

@@ -17,6 +17,8 @@ void follow_mount();
 // After a page of a mapping could not be had: SIGBUS, or EFAULT for a call. True if that may have
 // been for the daemon's end, and the mappings have now moved. `address` is null if it is not known.
 bool follow_mount_after_fault(const void* address);
+// A descriptor on the mount that can be mapped in its place, or an error. It outlasts an outage.
+long reopen_mapped_file(const Mapping& mapping);
 // msync, which gives no error for the daemon's end.
 long sync_mapping(char* start, size_t length, int flags);
 

@@ -4,6 +4,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/access.h"
+#include "run/runtime/mm/claimed_mappings.h"
 #include "run/runtime/mm/mappings.h"
 
 namespace ahead::run {
@@ -137,7 +138,7 @@ long futex_in_shared_memory(const SyscallArgs& call, long (*by_kernel)(const Sys
     const std::span<Mapping> second = mappings_in(reinterpret_cast<void*>(call.arguments[4]), 1);
     if (!second.empty()) AHEAD_PASS(make_real(second[0].start, second[0].length));
   }
-  if (found.empty() || !found[0].is_guarded())
+  if (found.empty() || !(found[0].is_guarded() || found[0].is_claimed()))
     return has_second_word ? call_pinned(call, by_kernel) : by_kernel(call);
   Region* const region = found[0].region;
   if (!region) return call_pinned(call, by_kernel);
@@ -151,14 +152,15 @@ long futex_in_shared_memory(const SyscallArgs& call, long (*by_kernel)(const Sys
   const bool is_ours = is_plain && [&] {
     const JobLock lock;
     const bool has_queue = has_own_queue(*region);
-    region->kernel_waiters += !has_queue;
+    region->kernel_waiters += !has_queue && !region->file;
     return has_queue;
   }();
   if (is_ours && (command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET)) return wait(futex, call);
   if (is_ours) {
     // The kernel fails on a word that cannot be read, as when its file has been cut short.
-    if (!guarded_at(word)) return kRestart;
-    if (guarded_at(word)->protection == PROT_NONE) return -EFAULT;
+    const Mapping* const mapping = guarded_at(word) ?: claimed_at(word);
+    if (!mapping) return kRestart;
+    if (mapping->protection == PROT_NONE) return -EFAULT;
     const int most = std::max(static_cast<int>(call.arguments[2]), 1);
     const long woken = wake(futex, most);
     if (woken < 0 || woken == most || region->kernel_waiters == 0) return woken;
@@ -167,6 +169,7 @@ long futex_in_shared_memory(const SyscallArgs& call, long (*by_kernel)(const Sys
     rest.arguments[2] = most - woken;
     return woken + std::max(0L, retry_on_restart([&] { return call_pinned(rest, by_kernel); }));
   }
+  if (region->file) return move_to_mount(word, 1), kRestart;
   if (!is_plain) return expose(*region) ?: call_pinned(call, by_kernel);
   const long result = call_pinned(call, by_kernel);
   // Another thread may have unmapped it meanwhile.

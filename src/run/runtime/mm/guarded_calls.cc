@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/mm/access.h"
+#include "run/runtime/mm/claimed_calls.h"
 #include "run/runtime/mm/dead_mount.h"
 
 namespace ahead::run {
@@ -117,9 +118,7 @@ void keep_stack_open(long pointer) {
   program().mappings->summarise();
 }
 
-}  // namespace
-
-long call_with_shared_memory(const SyscallArgs& call, long (*run)(const SyscallArgs&)) {
+long call_with_guarded_memory(const SyscallArgs& call, long (*run)(const SyscallArgs&)) {
   Thread& me = thread();
   bool is_touched;
   {
@@ -129,7 +128,7 @@ long call_with_shared_memory(const SyscallArgs& call, long (*run)(const SyscallA
     keep_stack_open((*me.frame)[REG_RSP]);
     if (call.number == SYS_clone && !(call.arguments[0] & CLONE_VFORK))
       keep_stack_open(call.arguments[1]);
-    is_touched = touches_guarded(call);
+    is_touched = mapping_summary().is_guarded && touches_guarded(call);
   }
   long result = is_touched ? call_through_buffer(call, run) : run(call);
   if (result == -EFAULT && follow_mount_after_fault(nullptr)) return kRestart;
@@ -142,9 +141,23 @@ long call_with_shared_memory(const SyscallArgs& call, long (*run)(const SyscallA
   return call_pinned(call, run);
 }
 
+bool has_claimed_files() {
+  const ParentsTable table;
+  return mapping_summary().has_claimed_files;
+}
+
+}  // namespace
+
+long call_with_shared_memory(const SyscallArgs& call, long (*run)(const SyscallArgs&)) {
+  if (!has_claimed_files()) return call_with_guarded_memory(call, run);
+  ClaimedArguments arguments(call, argument_count(call.number));
+  AHEAD_PASS(arguments.prepare());
+  return arguments.finish(call_with_guarded_memory(arguments.call(), run));
+}
+
 long call_pinned(const SyscallArgs& call, long (*run)(const SyscallArgs&)) {
   const Pin pin;
-  open_shared_memory();
+  open_guarded_memory();
   return run(call);
 }
 

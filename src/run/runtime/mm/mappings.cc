@@ -10,7 +10,9 @@
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/access.h"
+#include "run/runtime/mm/claimed_mappings.h"
 #include "run/runtime/mm/dead_mount.h"
+#include "run/runtime/vfs/claimed_bytes.h"
 #include "run/runtime/vfs/path.h"
 #include "wire/protocol/by_inode.h"
 
@@ -120,11 +122,12 @@ void save_real_stores(const SyscallArgs& call) {
 // The lock may be on local disk, or a child may have taken it, as `flock 9` does for a shell.
 void follow_locks(const SyscallArgs& call) {
   MappingTable& table = *program().mappings;
-  if (!table.summary.has_real_share_files) return;
+  if (!table.summary.has_real_share_files && !table.summary.has_claimed_files) return;
   const uint64_t taken = job().locks_taken;
   if (only_looks(call) || std::exchange(table.locks_followed, taken) == taken) return;
   // The call is over, so it cannot fail. The next one tries again.
-  if (retry_on_restart(refresh_mappings) < 0) table.locks_followed = taken - 1;
+  doubt_claimed_mappings();
+  if (retry_on_restart(save_real_mappings) < 0) table.locks_followed = taken - 1;
 }
 
 bool may_destroy(const SyscallArgs& call) {
@@ -163,13 +166,6 @@ Ino next_file_of_other_mappers(Ino last) {
     }
   });
   return next;
-}
-
-long await_killed_mappers() {
-  if (job().lost_stores.killed_mappers == 0) return 0;
-  return with_job_lock([]() REQUIRES_JOB_LOCK {
-    return job().lost_stores.killed_mappers > 0 ? need_progress("a killed process's stores") : 0;
-  });
 }
 
 // Has the kernel read the pages that the call is going to send, if they are on the mount. One that
@@ -242,6 +238,13 @@ bool ends_command_with_success(const SyscallArgs& call) {
 
 }  // namespace
 
+long await_killed_mappers() {
+  if (job().lost_stores.killed_mappers == 0) return 0;
+  return with_job_lock([]() REQUIRES_JOB_LOCK {
+    return job().lost_stores.killed_mappers > 0 ? need_progress("a killed process's stores") : 0;
+  });
+}
+
 long lost_stores_of(const Descriptor& file) {
   const auto& count = job().lost_stores.count;
   const auto& latest = job().lost_stores.latest;
@@ -262,6 +265,9 @@ long lost_stores_of(const Descriptor& file) {
 void mappings_before_call(const SyscallArgs& call) {
   MappingTable& table = *program().mappings;
   table.has_made_call |= call.number != SYS_futex;
+  table.claims.keeps_until = 0;
+  if (call.number == SYS_exit || call.number == SYS_execve || call.number == SYS_execveat)
+    leave_claimed_files(call.number != SYS_exit);
   follow_mount();
   heed_recalls();
   if (table.summary.has_real_share_files || has_untold_loss()) save_real_stores(call);
@@ -368,6 +374,7 @@ long save_real_mappings() {
 }
 
 long catch_up_mapped_file(Ino file) {
+  AHEAD_PASS(refresh_claimed_file(file));
   if (!job().overlay.is_mapped(file)) return 0;
   if (const JobLock lock; !job().overlay.has_mappers(file)) return 0;
   AHEAD_PASS(wait_until_files_committed("a mapped file"));
@@ -379,7 +386,7 @@ long catch_up_mapped_file(Ino file) {
 }
 
 // A lock often stands for other files than its own, as SQLite's does for its index.
-long refresh_mappings() { return save_real_mappings(); }
+long refresh_mappings() { return save_real_mappings() ?: refresh_claimed_mappings(); }
 
 void note_lock_taken(bool has_refreshed) {
   const uint64_t before = job().locks_taken++;
@@ -466,7 +473,7 @@ void release_unmapped_files(const Mapping* only) {
   for (const Hold& hold : mapper().holds) {
     Description& held = *hold.description;
     const Ino ino = held.mapped;
-    if (only && (held.region != only->region || ino != only->ino)) continue;
+    if (only && (held.region != only->region || (!held.region && ino != only->ino))) continue;
     const auto maps_it = [&](const Mapping& one) {
       if (held.region) return one.region == held.region;
       return one.state == State::real && one.ino == ino;
@@ -480,6 +487,7 @@ void release_unmapped_files(const Mapping* only) {
 }
 
 long make_real(char* start, size_t length) {
+  move_to_mount(start, length);
   for (Mapping& mapping : mappings_in(start, length)) {
     if (mapping.region) AHEAD_PASS(expose(*mapping.region));
   }

@@ -59,6 +59,8 @@ void release_mappings_at_exec() REQUIRES_JOB_LOCK;
 
 // The rest is for the calls, and for this folder.
 
+// Until the supervisor has seen to what those have left in mapped files.
+long await_killed_mappers();
 // Before a file of the share is mapped for real. release_unmapped_files() undoes it, and lets go of
 // the regions that are no longer mapped.
 long hold_real_file(Ino ino);

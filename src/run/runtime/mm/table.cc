@@ -12,6 +12,17 @@ constexpr size_t kHugePage = 2 * kMiB;
 // One call adds a mapping, or moves one, and splits others at both ends of up to two ranges.
 constexpr size_t kEntriesForOneCall = 8;
 
+constexpr size_t kWideMapping = kArenaBytes / 4;
+
+char* reserve_in_wide_arena(size_t length) {
+  for (uintptr_t at = 0; length <= kWideArenaBytes - at; at += kWideMapping) {
+    const long result = sys(SYS_mmap, kWideArena + at, length, PROT_NONE,
+                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+    if (result != -EEXIST) return result < 0 ? nullptr : reinterpret_cast<char*>(result);
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void UntrackedNames::add(const MappedName& name) {
@@ -106,7 +117,8 @@ void MappingTable::summarise() {
       summary.may_have_stores = true;
       job().stored_files.add(one.ino);
     }
-    program().maps_jobs_memory |= one.region || one.is_on_mount();
+    program().maps_jobs_memory |= (one.region && !one.is_claimed()) || one.is_on_mount();
+    summary.has_claimed_files |= one.is_claimed();
     summary.has_real_share_files |= one.is_on_mount();
     summary.has_real_local_files |= one.state == real && one.is_of_local_file();
     program().sees_outsiders |= !one.is_guarded() && one.shows_outsiders();
@@ -121,12 +133,14 @@ void MappingTable::summarise() {
     summary.has_closed |= one.access != Access::write;
   }
   program().logs_loads = summary.has_logged_files;
-  program().shares_memory = summary.is_guarded || summary.has_real_share_files;
+  program().shares_memory =
+      summary.is_guarded || summary.has_real_share_files || summary.has_claimed_files;
   actor().mount_of_stores = summary.may_have_stores ? mount : Process::kNoMount;
 }
 
 // Addresses rise and then start again, so an entry is nearly always added at the table's end.
 char* MappingTable::reserve(size_t length) {
+  if (length >= kWideMapping) return reserve_in_wide_arena(length);
   const size_t alignment = length >= kHugePage ? kHugePage : kPage;
   // The table does not list what a program has put here by an address of its own choice.
   for (int restarts = 0, collisions = 0; length < kArenaBytes && restarts < 2 && collisions < 64;) {
@@ -168,9 +182,11 @@ long copy_mapped_names(const ProcName& owner, LongText& names) {
   AHEAD_PASS(copy(as_word(table) + places.count_at, count));
   for (size_t i = 0; i < std::min<size_t>(count, kMaxMappings); i++) {
     Mapping mapping;
-    AHEAD_PASS(
-        copy(first + i * sizeof mapping, mapping)
-            ?: add({mapping.start, mapping.end(), mapping.offset, mapping.opened_as, mapping.id}));
+    AHEAD_PASS(copy(first + i * sizeof mapping, mapping));
+    MappedName name{mapping.start, mapping.end(), mapping.offset, mapping.opened_as, mapping.id};
+    if (mapping.is_claimed())
+      name.claimed_protection = mapping.protection & (PROT_READ | PROT_WRITE);
+    AHEAD_PASS(add(name));
   }
   return 0;
 }

@@ -17,20 +17,28 @@
 
 namespace ahead::run {
 
-inline bool is_in_arena(const void* address) { return as_word(address) - kArena < kArenaBytes; }
+inline bool is_in_wide_arena(const void* address) {
+  return as_word(address) - kWideArena < kWideArenaBytes;
+}
+// In either.
+inline bool is_in_arena(const void* address) {
+  return as_word(address) - kArena < kArenaBytes || is_in_wide_arena(address);
+}
 inline size_t whole_pages(size_t length) { return (length + kPage - 1) / kPage * kPage; }
 
 struct Mapping {
   enum class State : uint8_t {
-    plain,  // private memory of the kernel's, listed only for its advice about fork
-    copy,   // private memory that holds the file as the job saw it
-    real,   // the kernel's own shared mapping
+    plain,    // private memory of the kernel's, listed only for its advice about fork
+    copy,     // private memory that holds the file as the job saw it
+    real,     // the kernel's own shared mapping
+    claimed,  // of the job's own pages of a file of the share: see claimed_mappings.h
   };
 
   char* end() const { return start + length; }
   bool contains(const void* address) const { return address >= start && address < end(); }
   bool is_of_share() const { return ino != Ino::none; }
   bool is_on_mount() const { return state == State::real && is_of_share(); }
+  bool is_claimed() const { return state == State::claimed; }
   bool is_of_local_file() const { return id != FileId{}; }
   // Whether others could see a store at once.
   bool shows_stores() const { return state == State::real && protection & PROT_WRITE; }
@@ -41,7 +49,7 @@ struct Mapping {
     return may_change_outside || (is_temporary && !job().local.keeps_outsiders_from_temp());
   }
   // Whether the runtime decides how far it may be touched: see access.h.
-  bool is_guarded() const { return region || (shows_stores() && !is_of_share()); }
+  bool is_guarded() const { return (region || shows_stores()) && !is_of_share(); }
 
   char* start = nullptr;
   size_t length = 0;  // in whole pages
@@ -69,6 +77,7 @@ struct Mapping {
   ValidatedVersion validated;  // of the content that a copy shows, or real pages at least
   uint32_t pieces = 0;         // of the cache that it was made of, before any split
   Region* region = nullptr;
+  uint64_t serial = 0;  // of its ClaimedFile, when the process last guessed that file's version
   // A mapping keeps its open file description, and so a flock, after the last close. This has the
   // descriptor until it is closed, and the description afterwards.
   int fd = -1;
@@ -87,6 +96,16 @@ struct UntrackedNames {
   MappedName entries[kMaxMappings / 4];
 };
 
+// See claimed_mappings.h.
+struct ClaimsOfProcess {
+  bool has_grants = false;
+  bool must_move = false;  // all of its files, before the program runs again
+  // The first of its open writes, or 0, and what that has to follow.
+  Position first_open = 0;
+  Antecedents followed;
+  Time keeps_until = 0;  // what it owns, though that is wanted, unless it makes a call
+};
+
 // Sorted by address. Adding or removing an entry moves the others.
 class MappingTable {
  public:
@@ -94,6 +113,7 @@ class MappingTable {
   struct Summary {
     bool has_real_share_files = false;
     bool may_have_stores = false;  // to one of those
+    bool has_claimed_files = false;
     bool has_real_local_files = false;
     bool has_logged_files = false;
     bool is_guarded = false;
@@ -127,6 +147,7 @@ class MappingTable {
   uint32_t mount = 0;
   bool stands_still = false;
   bool has_made_call = false;  // since it last took a region from another process
+  ClaimsOfProcess claims;
 
  private:
   void split_at(char* address);

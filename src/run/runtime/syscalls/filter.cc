@@ -27,9 +27,9 @@ class Filter {
   }
   void keep_bits(uint32_t bits) { add(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, bits)); }
   // Two instructions: the upper half, rounded down to the size of the arena.
-  void load_place_of_argument(size_t which) {
+  void load_place_of_argument(size_t which, uint64_t arena_bytes = kArenaBytes) {
     load(offsetof(seccomp_data, args) + 8 * which + 4);
-    keep_bits(~uint32_t{(kArenaBytes >> 32) - 1});
+    keep_bits(~uint32_t{static_cast<uint32_t>(arena_bytes >> 32) - 1});
   }
   void give(uint32_t action) { add(BPF_STMT(BPF_RET | BPF_K, action)); }
   // The next `count` instructions run only if what was loaded is, or is not, `value`.
@@ -179,6 +179,32 @@ long trap_all_memory_calls() {
   filter.trap_unless_from_runtime();
   AHEAD_PASS(filter.install());
   program().traps_all_memory_calls = true;
+  program().note_untracked_state();
+  return 0;
+}
+
+long trap_wide_arena() {
+  if (program().traps_wide_arena) return 0;
+  constexpr uint32_t kOthers[] = {SYS_futex, SYS_madvise, SYS_mmap};
+  constexpr size_t kPointers = 5;
+  size_t left = std::size(kOnMemory) + std::size(kOthers) +
+                std::ranges::count(all_rules(), true, &Rule::stores);
+  Filter filter;
+  filter.load(offsetof(seccomp_data, nr));
+  for (const uint32_t number : kOnMemory) filter.unless(number, left--);
+  for (const uint32_t number : kOthers) filter.unless(number, left--);
+  for (const Rule& rule : all_rules()) {
+    if (rule.stores) filter.unless(rule.number, left--);
+  }
+  filter.give(SECCOMP_RET_ALLOW);
+  for (size_t i = 0; i < kPointers; i++) {
+    filter.load_place_of_argument(i, kWideArenaBytes);
+    filter.unless(kWideArena >> 32, 3 * (kPointers - i - 1) + 1);
+  }
+  filter.give(SECCOMP_RET_ALLOW);
+  filter.trap_unless_from_runtime();
+  AHEAD_PASS(filter.install());
+  program().traps_wide_arena = true;
   program().note_untracked_state();
   return 0;
 }

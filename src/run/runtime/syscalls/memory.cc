@@ -4,6 +4,7 @@
 #include "fs/snapshot.h"
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/mm/access.h"
+#include "run/runtime/mm/claimed_mappings.h"
 #include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/mm/patch.h"
@@ -32,6 +33,7 @@ constexpr int kPlacing = MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT;
 
 // Before a range is put in the table.
 long keep_track_of(const char* start, size_t length) {
+  if (is_in_wide_arena(start)) AHEAD_PASS(trap_wide_arena());
   return is_in_arena(start) && is_in_arena(start + length - 1) ? 0 : trap_all_memory_calls();
 }
 
@@ -205,6 +207,10 @@ long establish(Mapping& mapping, const SyscallArgs& call, int fd) {
     const long filled = fill_copy(mapping, fd, flags, kMaxReadMapping);
     if (filled != kUseMount) return filled;
   }
+  if (mapping.is_of_share() && descriptor(fd).kind == Kind::share) {
+    if (const long claimed = map_claimed(mapping, flags); claimed != kUseMount) return claimed;
+    if (mapping.may_write) AHEAD_PASS(stop_relaying_copies());
+  }
   return map_real(mapping, call);
 }
 
@@ -233,7 +239,8 @@ long map_and_track(const SyscallArgs& call, Mapping mapping, int fd) {
   if (is_tracked) program().mappings->insert(mapping);
   if (flags & MAP_FIXED) release_unmapped_files();
   // All of a region's mappings have the same access.
-  if (mapping.region && !close_region(*mapping.region)) open_shared_memory();
+  if (mapping.region && !close_region(*mapping.region)) open_guarded_memory();
+  if (mapping.is_claimed()) let_all_threads_fault();
   if (mapping.state == State::real) note_real_mapping();
   return place.keep();
 }
@@ -360,7 +367,8 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
       (!file.may_read() || (is_shared && protection & PROT_WRITE && !file.may_write())))
     return -EACCES;
   if (file.kind == Kind::pipe) return -ENODEV;
-  if (is_shared && file.may_write()) AHEAD_PASS(stop_relaying_before_unseen_writes(fd));
+  if (is_shared && file.may_write() && file.kind != Kind::share)
+    AHEAD_PASS(stop_relaying_before_unseen_writes(fd));
   if (file.kind == Kind::inherited && S_ISREG(file.stream_type)) {
     if (is_shared && is_inherited_from_share(file) && !is_frozen(Ino{file.id.inode}))
       mapping.ino = Ino{file.id.inode};
@@ -442,7 +450,14 @@ long sys_mremap(const SyscallArgs& call) {
       (target && target < start + length && start < target + wanted))
     return -EINVAL;
   if (!MappingTable::with_room()) return -ENOMEM;
-  AHEAD_PASS(make_real(start, std::max(length, kPage)));
+  // Closed, it is a single mapping of the kernel's, and so can move as one.
+  const Mapping* const claimed = claimed_at(start);
+  if (claimed && start + length <= claimed->end() && wanted <= kWideArenaBytes &&
+      claimed->offset + claimed->length + wanted <= kWindowBytes) {
+    close_claimed_file(*claimed->region->file);
+  } else {
+    AHEAD_PASS(make_real(start, std::max(length, kPage)));
+  }
   if (!is_tracked) {
     AHEAD_PASS(call_now(call));
     return forget_range(target, wanted), as_word(target);
@@ -462,6 +477,7 @@ long sys_mremap(const SyscallArgs& call) {
   moved.must_stay_open |= !is_in_arena(moved.start);
   forget_range(moved.start, wanted, false);
   table.insert(moved);
+  if (moved.must_stay_open) move_to_mount(moved.start, wanted);
   if (target) release_unmapped_files();
   return result;
 }
@@ -476,6 +492,10 @@ long sys_mprotect(const SyscallArgs& call) {
   for (const Mapping& mapping : mappings_in(start, length)) {
     if (mapping.is_shared && !mapping.may_write && protection & PROT_WRITE) return -EACCES;
     is_real |= mapping.state == State::real;
+  }
+  if (std::ranges::any_of(mappings_in(start, length), &Mapping::is_claimed)) {
+    if (protect_claimed(start, length, static_cast<int>(call.arguments[2]))) return 0;
+    return move_to_mount(start, length), kRestart;
   }
   // No thread may get in before the runtime's own protection is back.
   const bool is_guarded = std::ranges::any_of(mappings_in(start, length), &Mapping::is_guarded);

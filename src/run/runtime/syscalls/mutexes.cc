@@ -284,7 +284,7 @@ void start_mutex_watcher() {
   }
   if (!watch) return;
   block_signals();
-  mine.mutex_watcher.pid =
+  process().mutex_watcher = mine.mutex_watcher.pid =
       static_cast<pid_t>(clone_calling(CLONE_VM | CLONE_PARENT | SIGCHLD, watch, watch_for_death));
 }
 

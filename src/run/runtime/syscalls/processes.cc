@@ -25,6 +25,7 @@
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/access.h"
+#include "run/runtime/mm/claimed_mappings.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/pidfds.h"
 #include "run/runtime/syscalls/sessions.h"
@@ -325,6 +326,7 @@ void end_process(int status) {
   hang_up_foreground();
   stop_lock_free_stats();
   if (process().speculative()) keep_pending_signals();
+  leave_claimed_files(true);
   release_all_robust_mutexes();
   // A wrong guess may bring it back, and outsiders would then still know it by this pid.
   const bool may_store = !close_all_regions();

@@ -60,6 +60,8 @@ long dispatch_once(const SyscallArgs& call);
 long install_filter();
 // Adds a filter that traps munmap and its like at any address: see mm/table.h.
 long trap_all_memory_calls();
+// Traps for the wide arena whatever the first filter traps for the other.
+long trap_wide_arena();
 // These are trapped at any address.
 inline constexpr int kAdviceAboutFork[] = {MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK,
                                            MADV_KEEPONFORK};

@@ -6,6 +6,7 @@
 #include "fs/successors.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/vfs/claimed_bytes.h"
 
 namespace ahead::run {
 namespace {
@@ -296,6 +297,7 @@ long with_content(Ino ino, ValidatedVersion& validated, std::span<char> bytes, u
         // overlay gets the new one only once that batch's local effects have been made.
         if (tries > kMaxTriesInOverlay)
           return tries = 0, need_progress("a file that is being saved");
+        AHEAD_PASS(require_sealed(ino, {offset, offset + bytes.size()}));
         if (!in_overlay || version != node->now.content_version)
           AHEAD_PASS(read_and_guess_locked(ino, Aspect::content, inode));
         version = node->now.content_version;
@@ -328,6 +330,14 @@ long read_share(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uin
     if (const long got = read_pinned(ino, validated, bytes, offset); got != kAgain) return got;
   }
   return with_content(ino, validated, bytes, offset, read);
+}
+
+long read_version(Ino ino, Version version, std::span<char> bytes, uint64_t offset) {
+  ValidatedVersion validated{version, true};
+  const long got = with_content(
+      ino, validated, bytes, offset,
+      [&](const Tree& tree, Progress& done) { return read_saved(tree, bytes, offset, done); });
+  return got < 0 || validated.version == version ? got : kRestart;
 }
 
 long read_status(Ino ino, ValidatedVersion& validated, Inode& inode) {

@@ -7,6 +7,8 @@ namespace ahead::run {
 
 // Guesses the content unless `validated` already covers it. Returns how many bytes there were.
 long read_share(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uint64_t offset);
+// For a caller that has guessed this version. kRestart if the file has another by now.
+long read_version(Ino ino, Version version, std::span<char> bytes, uint64_t offset);
 // For fstat. A read after it is at least as new.
 long read_status(Ino ino, ValidatedVersion& validated, Inode& inode);
 // Returns its length, or an error if the cache lacks it or `room` is too small.

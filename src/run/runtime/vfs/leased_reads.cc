@@ -92,12 +92,14 @@ bool may_use_leases() {
 
 }  // namespace
 
-LeasedReads::LeasedReads(const SyscallArgs& call) {
+LeasedReads::LeasedReads(const SyscallArgs& call) : LeasedReads(only_reads(call)) {}
+
+LeasedReads::LeasedReads(bool is_only_read) {
   thread().leases.now = 0;
   // What it has learned through memory that other processes store to is not among its antecedents.
   // But only committed processes store to a mapped local file, such as a JVM's counters.
-  thread().leases.are_allowed = !program().maps_jobs_memory &&
-                                job().settings.lease_reader != LeaseReader{} && only_reads(call);
+  thread().leases.are_allowed =
+      !program().maps_jobs_memory && job().settings.lease_reader != LeaseReader{} && is_only_read;
 }
 
 bool read_under_lease(const Guess& guess) {

@@ -23,6 +23,7 @@ namespace ahead::run {
 class LeasedReads {
  public:
   explicit LeasedReads(const SyscallArgs& call);
+  explicit LeasedReads(bool is_only_read);  // for a page fault
   LeasedReads(const LeasedReads&) = delete;
   ~LeasedReads() { thread().leases.are_allowed = false; }
 };

@@ -4,6 +4,7 @@
 #include "run/runtime/kernel/exit_hold.h"
 #include "run/runtime/kernel/originals.h"
 #include "run/runtime/kernel/upcalls.h"
+#include "run/runtime/vfs/claimed_bytes.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/late_times.h"
 #include "run/state/merge.h"
@@ -177,7 +178,8 @@ long prepare(Mutation& mutation) REQUIRES_JOB_LOCK {
     return refusal;
   }
   if (job().writes_refused_until && may_take_room(mutation)) AHEAD_PASS(wait_if_short_of_room());
-  if (mutation.changes_bytes()) AHEAD_PASS(await_long_write(mutation.ino));
+  if (mutation.changes_bytes())
+    AHEAD_PASS(await_long_write(mutation.ino) ?: admit_change_of_pages(mutation.ino));
   if (mutation.verb != Verb::create) return 0;
   mutation.ino = job().inos.peek();
   if (mutation.ino == Ino::none) return need_progress("inode numbers");
@@ -196,6 +198,7 @@ long record(Mutation& mutation, const Plan& planned, Change*& change) REQUIRES_J
   mutation.time = share_time();
   change = &record_change(actor(), mutation, planned);
   change->is_guess = true;
+  if (mutation.changes_bytes()) follow_change_of_pages(mutation);
   // It may be an inherited file, whose links or mode the kernel no longer remembers rightly.
   for (const Touch& touch : std::span(planned.touches, planned.touch_count)) {
     if (job().overlay.is_mapped(touch.ino)) job().has_output_on_share = true;
@@ -339,7 +342,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   std::optional<bool> would_fork;
   const auto attempt = [&]() REQUIRES_JOB_LOCK -> long {
     if (through) AHEAD_PASS(require_offset(*through));
-    AHEAD_PASS(await_long_write(file.ino));
+    AHEAD_PASS(await_long_write(file.ino) ?: admit_change_of_pages(file.ino));
     const uint32_t piece = is_own_long_write() ? job().long_write.flags : 0;
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
     // Another process has changed its description since the call began.
@@ -360,7 +363,8 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     const bool is_guess = actor().may_guess();
     if (!appends && !job().looks.dates_batches) AHEAD_PASS(require_exit_hold());
     write.time = share_time();
-    const auto finish = [&]() REQUIRES_JOB_LOCK {
+    const auto finish = [&, whole = write]() REQUIRES_JOB_LOCK {
+      follow_change_of_pages(whole);
       if (!is_guess && !appends) job().overlay.find(file.ino)->is_announced = true;
       return 0L;
     };
@@ -399,6 +403,47 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   return bytes.size();
 }
 
+long record_open_write(ClaimedFile& file, ByteRun pages) {
+  static char unsealed[kMaxRecordData];  // nobody reads these bytes
+  const uint64_t end = std::min(pages.end, file.size);
+  const auto part_from = [&](uint64_t offset) {
+    return Mutation{.verb = Verb::write,
+                    .time = share_time(),
+                    .ino = file.ino,
+                    .offset = offset,
+                    .data = {unsealed, std::min(end - offset, kMaxRecordData)}};
+  };
+  const Mutation write = part_from(pages.start);
+  auto& refusal = actor().refusal;
+  if (refusal.error != 0 && refusal.key == refusal_key(write)) return refusal = {}, kUseMount;
+  if (read_clock() < job().writes_refused_until || holds_local_locks()) return kUseMount;
+  AHEAD_PASS(await_long_write(file.ino));
+  TrustingView view;
+  Plan planned;
+  // Unlike a write, a store leaves a set-user-id bit alone.
+  if (plan(view, job().settings.user, write, planned) != 0 || planned.touches[0].changes_access)
+    return kUseMount;
+  // No lease will do, since the guess must hold as the write is made.
+  thread().leases.are_allowed = false;
+  Inode inode;
+  AHEAD_PASS(read_and_guess_locked(file.ino, Aspect::content, inode));
+  if (file.version != inode.content_version) return need_nothing();
+  const Position boundary = job().journal.last_boundary();
+  AHEAD_PASS(admit_change(write, planned));
+  if (job().journal.last_boundary() != boundary) return need_nothing();
+  if (!actor().may_guess()) return need_checkpoint();
+  if (!job().looks.dates_batches) AHEAD_PASS(require_exit_hold());
+  AHEAD_PASS(adopt_inodes(planned));
+  Change* first = nullptr;
+  for (uint64_t offset = pages.start; offset < end; offset += kMaxRecordData) {
+    Change& change = record_change(actor(), part_from(offset), planned);
+    change.is_guess = true;
+    first = first ?: &change;
+  }
+  file.add_open_write(*first, pages, job().overlay.find(file.ino)->now);
+  return 0;
+}
+
 long require_known_quota(Ino file) {
   const VolumeId volume = volume_of(file);
   // The share's free space is that of its first volume.
@@ -408,7 +453,7 @@ long require_known_quota(Ino file) {
       .verb = Verb::write, .flags = Mutation::kAppend, .time = share_time(), .ino = file};
   TrustingView view;
   Plan planned;
-  if (actor().refusal.error) return kMustWait;
+  if (actor().refusal.error || job().claimed.find(file)) return kMustWait;
   AHEAD_PASS(-plan(view, job().settings.user, probe, planned));
   AHEAD_PASS(admit_change(probe, planned));
   if (!actor().may_guess()) return need_checkpoint();
@@ -429,6 +474,7 @@ long append_unguarded(Ino file, std::span<const char> bytes, const Change*& last
   Plan planned;
   AHEAD_PASS(-plan(view, job().settings.user, write, planned));
   if (planned.touches[0].changes_access) return kMustWait;  // that would need a guess
+  if (job().claimed.find(file)) return kMustWait;
   AHEAD_PASS(admit_change(write, planned));
   AHEAD_PASS(adopt_inodes(planned));
   for (size_t done = 0; done < bytes.size(); done += write.data.size()) {

@@ -41,6 +41,10 @@ bool is_written_on_mount(const Descriptor& file);
 // servers refuse them, the call gets the error.
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset);
 
+// Journals an open write of these pages, with a guess of the file's version: see
+// run/state/claimed_files.h. kUseMount if only the mount can tell what becomes of the stores.
+long record_open_write(ClaimedFile& file, ByteRun pages) REQUIRES_JOB_LOCK;
+
 // An append that takes no checkpoint, and so needs share_has_room(). It is for a log, which make
 // writes between any two of its forks. `last` is the last of its records.
 long append_unguarded(Ino file, std::span<const char> bytes, const Change*& last) REQUIRES_JOB_LOCK;

@@ -20,6 +20,9 @@ namespace {
 // Long texts lie here, and are left out: a reader who visits each mapping would find some gone.
 constexpr uintptr_t kTexts = kArena + kArenaBytes, kRoomForText = kGiB, kMostTexts = 64;
 
+// By PROT_READ and PROT_WRITE.
+constexpr std::string_view kSharedRights[] = {"---s", "r--s", "-w-s", "rw-s"};
+
 // "START-END rw-p OFFSET MAJOR:MINOR INODE    PATH"
 struct Line {
   uint64_t start = 0, end = 0;
@@ -83,6 +86,8 @@ class Translation {
     while (line.start < line.end) {
       Line piece = line;
       find_name(piece);
+      if (piece.name && piece.name->claimed_protection)
+        piece.rights = kSharedRights[*piece.name->claimed_protection];
       if (has_figures) piece.end = line.end;
       if (piece.name && piece.name == open_.name && piece.start == open_.end &&
           piece.rights == open_.rights) {

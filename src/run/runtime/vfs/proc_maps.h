@@ -12,7 +12,8 @@ struct MappedName {
   char *start, *end;
   uint64_t offset;
   SharedFile file;
-  FileId copied_from;  // if it is a local file
+  FileId copied_from;                         // if it is a local file
+  std::optional<uint8_t> claimed_protection;  // the program's, where the kernel has the runtime's
 };
 
 // In a mapping of its own, which grows.

@@ -3,6 +3,7 @@
 #include "run/state/probes.h"
 #include "run/supervisor/batches/restamps.h"
 #include "run/supervisor/batches/temporaries.h"
+#include "run/supervisor/claims.h"
 #include "run/supervisor/command_news.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/rollback.h"
@@ -162,6 +163,7 @@ void Pipeline::judge_recheck(const Verdict& verdict) {
 void Pipeline::send_ready() {
   if (recheck_ || last_close_ > job().journal.released || parts_.dying.is_fenced()) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
+    if (awaits_sealing(pending_[sent_].range.boundary->at)) return;
     if (warnings_.holds_back(pending_[sent_].range)) return;
     if (awaits_effects(pending_[sent_].range) || is_found_wrong(pending_[sent_])) return;
     std::vector<JournalStep> steps = steps_in(pending_[sent_].range);

@@ -37,7 +37,9 @@ bool take_back_unfinished_section() {
   const Position tail = all.journal.tail();
   const uint64_t deliveries = all.deliveries;
   const Ino announced = all.overlay.last_announced;
+  const Ino claimed = all.claimed.last_claimed;
   if (!all.stores.put_back(stays)) return false;
+  all.claimed.note_dead_holder(claimed);
   if (announced != Ino::none) all.overlay.withdraw_unused_announcement(announced);
   if (deliveries != all.deliveries) deliveries_taken_back.push_back({all.deliveries, deliveries});
   all.deliveries = deliveries;

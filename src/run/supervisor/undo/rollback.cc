@@ -127,6 +127,7 @@ class Rollback {
     job().looks.for_each([&](Look& look) {
       if (is_undone(look.anchor.process, look.anchor.at)) look.anchor = {};
     });
+    job().claimed.note_rollback();
     job().overlay.reset([&](Inode& saved) {
       Inode cached;
       if (cache.find_inode(saved.ino, cached) && cached.version >= saved.version) saved = cached;
