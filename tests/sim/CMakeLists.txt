@@ -33,6 +33,9 @@ ahead_simulator(warnings dates/office.cc volumes/network.cc servers/consensus.cc
 target_link_libraries(simulate-warnings ahead_client ahead_server)
 target_link_options(simulate-warnings PRIVATE LINKER:--as-needed)
 
+ahead_simulator(claims)
+target_link_libraries(simulate-claims ahead_base)
+
 ahead_simulator(packs)
 target_link_libraries(simulate-packs ahead_cluster)
 target_link_options(simulate-packs PRIVATE LINKER:--as-needed)

@@ -35,6 +35,8 @@ def totals(output):
     ("warnings", 200, ["foretold times that came true", "foretold times that did not", "compiles paused", "warnings unanswered",
                        "changes that were spared a warning", "runs in which every change was announced", "server crashes",
                        "checks for other volumes"]),
+    ("claims", 300, ["rollbacks", "pages dropped", "batches that awaited a seal", "stores after their batch was closed",
+                     "claims refused", "opens that awaited a recall", "recalls that awaited a verdict", "changes through the mount"]),
     ("packs", 40, ["losses of power", "kills", "crashes in a sweep", "migrations", "calls that met a fault", "chunks mended",
                    "commits cut short", "stores copied", "stretches in the log's packs", "starts of a single server",
                    "writers that shared a pack", "stores on another file system than the log"]),
@@ -72,6 +74,15 @@ def test_a_job_that_breaks_a_rule_of_dates_and_holds_is_caught(rule):
 @pytest.mark.parametrize("bug, finding", [("trusted-times", "its folder never had"), ("unrepeated-looks", "no order explains")])
 def test_a_job_that_breaks_a_rule_of_foretold_times_is_caught(bug, finding):
     done = subprocess.run([BIN.parent / "tests/simulate-warnings", "1", "100"], env={**os.environ, "SIMULATE": bug},
+                          capture_output=True, text=True)
+    assert done.returncode == 1 and finding in done.stdout
+
+
+@pytest.mark.parametrize("rule, finding", [
+    ("drops", "which is a guess"), ("guesses", "was saved, and is lost"), ("seals", "was saved, and is lost"),
+    ("sealed-reads", "a read has missed"), ("recalls", "of its own machine"), ("saved-recalls", "a program on the mount has missed")])
+def test_a_job_that_breaks_a_rule_of_claimed_files_is_caught(rule, finding):
+    done = subprocess.run([BIN.parent / "tests/simulate-claims", "1", "50"], env={**os.environ, "SIMULATE": rule},
                           capture_output=True, text=True)
     assert done.returncode == 1 and finding in done.stdout
 
