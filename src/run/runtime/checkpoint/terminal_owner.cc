@@ -36,7 +36,9 @@ int take_terminal_back() {
   if (fd < 0) return -1;
   program().needs_real_process = CloneObstacle::signal_owner;
   const long owner = sys(SYS_fcntl, fd, F_GETOWN);  // 0 once it has died
-  if (!(is_terminal(fd) || is_socket(fd)) || (owner != 0 && owner != process().pid && !is_this_process(owner))) return -1;
+  if (!(is_terminal(fd) || is_socket(fd)) ||
+      (owner != 0 && owner != process().pid && !is_this_process(owner)))
+    return -1;
   sys(SYS_fcntl, fd, F_SETOWN, program().real_pid);
   return fd;
 }
