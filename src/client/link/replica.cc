@@ -17,19 +17,21 @@ constexpr size_t kFoldersPerWatch = 64 * 1024;
 
 void Replica::begin(const std::string& sequencer, Subscribe stream, uint32_t crowd) {
   sequencer_ = sequencer;
+  failed_.erase(sequencer);
   crowd_ = crowd;
   if (crowd > 0) stream_ = stream;
-  chosen_.clear();
   next_dial_ = Clock::now() + jitter();
   check_in(0s);
 }
 
 void Replica::end() {
+  if (!sequencer_.empty()) failed_ = {sequencer_};
   sequencer_.clear();
   stream_.reset();
   watched_ = {};
   streaming_ = false;
   timer_.cancel();
+  is_ended_ = bool(connection_);
   hang_up();
 }
 
@@ -38,10 +40,6 @@ bool Replica::takes(const Request& request) {
   if (stream_) return streaming_;
   if (!request.bulk) return false;
   // Not sooner, since some servers may then have yet to say that they are of another group.
-  if (chosen_.empty()) {
-    const std::vector<std::string> all = options_.servers();
-    chosen_ = all.empty() ? sequencer_ : all[random_() % all.size()];
-  }
   if (!connection_ && Clock::now() >= next_dial_) dial_one();
   return open_;
 }
@@ -87,13 +85,19 @@ uint64_t Replica::bytes_received() const {
   return closed_received_ + (connection_ ? connection_->bytes_received() : 0);
 }
 
+std::string Replica::choose() {
+  std::vector<std::string> servers = options_.servers();
+  if (servers.empty()) servers = {sequencer_};
+  std::erase_if(servers, [this](const std::string& server) {
+    return failed_.contains(server) || (stream_ && server == sequencer_);
+  });
+  return servers.empty() ? "" : servers[random_() % servers.size()];
+}
+
 void Replica::dial_one() {
-  if (stream_) {
-    std::vector<std::string> others = options_.servers();
-    std::erase(others, sequencer_);
-    if (others.empty()) return;
-    chosen_ = others[random_() % others.size()];
-  }
+  chosen_ = choose();
+  if (chosen_.empty()) failed_.clear(), chosen_ = choose();
+  if (chosen_.empty()) return;
   connection_ = options_.dialer(io_, options_.tls, chosen_,
                                 {.on_open = [this] { opened(); },
                                  .on_message = [this](std::string bytes) { receive(bytes); },
@@ -152,7 +156,11 @@ void Replica::closed() {
   connection_.reset();
   open_ = hung_up_ = false;
   awaited_since_.reset();
-  next_dial_ = Clock::now() + kRestAfterFailure + jitter();
+  // Meanwhile the sequencer takes the fetches, and after a failover it has no room to spare.
+  if (!std::exchange(is_ended_, false)) {
+    failed_.insert(chosen_);
+    next_dial_ = Clock::now() + (choose().empty() ? kRestAfterFailure : 0s) + jitter();
+  }
   if (std::exchange(streaming_, false)) {
     subscribe(options_.tell_sequencer);
     options_.on_changes({.missed = true});

@@ -10,6 +10,7 @@
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 #include <random>
+#include <set>
 
 #include "base/clock.h"
 #include "client/link/session.h"
@@ -59,6 +60,8 @@ class Replica {
     Session::OnReply on_reply;
   };
 
+  // Empty if every server has failed since it last rested.
+  std::string choose();
   void dial_one();
   void opened();
   void receive(const std::string& bytes);
@@ -79,14 +82,16 @@ class Replica {
   asio::steady_timer timer_;
   std::minstd_rand random_{std::random_device{}()};
 
-  std::string sequencer_;  // empty while there is none
-  std::string chosen_;     // may be the sequencer, which then keeps its share
+  std::string sequencer_;         // empty while there is none
+  std::string chosen_;            // may be the sequencer, which then keeps its share
+  std::set<std::string> failed_;  // since it last rested; a lost sequencer is one
   uint32_t crowd_ = 0;
   std::optional<Subscribe> stream_;  // if there is a crowd
   absl::flat_hash_set<Ino> watched_;
 
   std::shared_ptr<Connection> connection_;
   bool open_ = false, hung_up_ = false;
+  bool is_ended_ = false;   // the connection is closing by end(), and not for a fault of its server
   bool streaming_ = false;  // the changes come from here, and not from the sequencer
   Clock::time_point next_dial_;
   std::optional<Clock::time_point> awaited_since_;
