@@ -36,6 +36,10 @@ target_link_options(simulate-warnings PRIVATE LINKER:--as-needed)
 ahead_simulator(claims)
 target_link_libraries(simulate-claims ahead_base)
 
+ahead_simulator(stamps)
+target_link_libraries(simulate-stamps ahead_client ahead_server)
+target_link_options(simulate-stamps PRIVATE LINKER:--as-needed)
+
 ahead_simulator(packs)
 target_link_libraries(simulate-packs ahead_cluster)
 target_link_options(simulate-packs PRIVATE LINKER:--as-needed)

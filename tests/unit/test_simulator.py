@@ -8,9 +8,9 @@ from harness import BIN
 pytestmark = pytest.mark.unsanitized
 
 
-def simulate(name, *arguments, leases="off"):
+def simulate(name, *arguments, leases="off", **settings):
     done = subprocess.run([BIN.parent / "tests" / f"simulate-{name}", *map(str, arguments)],
-                          env={**os.environ, "AHEAD_LEASES": leases},
+                          env={**os.environ, "AHEAD_LEASES": leases, **settings},
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace")
     assert done.returncode == 0, f"replay with: AHEAD_LEASES={leases} build/tests/simulate-{name} SEED\n{done.stdout[-6000:]}"
     return done.stdout
@@ -37,6 +37,8 @@ def totals(output):
                        "checks for other volumes"]),
     ("claims", 300, ["rollbacks", "pages dropped", "batches that awaited a seal", "stores after their batch was closed",
                      "claims refused", "opens that awaited a recall", "recalls that awaited a verdict", "changes through the mount"]),
+    ("stamps", 40, ["guesses passed by a stamp", "wrong guesses in stamped batches", "late batches", "changes restamped",
+                    "files with too many links", "elections"]),
     ("packs", 40, ["losses of power", "kills", "crashes in a sweep", "migrations", "calls that met a fault", "chunks mended",
                    "commits cut short", "stores copied", "stretches in the log's packs", "starts of a single server",
                    "writers that shared a pack", "stores on another file system than the log"]),
@@ -84,6 +86,19 @@ def test_a_job_that_breaks_a_rule_of_foretold_times_is_caught(bug, finding):
 def test_a_job_that_breaks_a_rule_of_claimed_files_is_caught(rule, finding):
     done = subprocess.run([BIN.parent / "tests/simulate-claims", "1", "50"], env={**os.environ, "SIMULATE": rule},
                           capture_output=True, text=True)
+    assert done.returncode == 1 and finding in done.stdout
+
+
+def test_no_stamp_passes_a_wrong_guess_while_servers_fail():
+    assert totals(simulate("servers", 1, 150, SIMULATE="stamps"))["guesses passed by a stamp"] > 0
+
+
+@pytest.mark.parametrize("name, bug, finding", [("stamps", "stale-sums", "a stamp has changed a verdict"),
+                                                ("stamps", "unnoted-reads", "a stamp has changed a verdict"),
+                                                ("servers", "stale-sums", "a wrong batch was applied")])
+def test_a_planted_fault_of_stamps_is_caught(name, bug, finding):
+    done = subprocess.run([BIN.parent / f"tests/simulate-{name}", "1", "20" if name == "stamps" else "100"],
+                          env={**os.environ, "SIMULATE": bug}, capture_output=True, text=True)
     assert done.returncode == 1 and finding in done.stdout
 
 

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "client/daemon/cached_folders.h"
 #include "client/daemon/job_notes.h"
 #include "client/daemon/saved_members.h"
 #include "wire/protocol/steps.h"
@@ -367,6 +368,8 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
   const Time kept_since =
       (wall_time() - 2 * keep_open_every_).count() + link_.timing().clock_offset();
   BlockOrigins::Plan plan = origins_.plan(batch, usage != nullptr, kept_since);
+  // Only this daemon's cache can vouch for a stamp, so whatever a job has sent is replaced.
+  batch.stamps = usage ? stamps_for(batch, CachedFolders(cache_.index())) : std::nullopt;
   const std::vector<Ino> written = closed_files_.note_batch(batch, usage != nullptr);
   auto judged = [=, this, done = std::move(done), withheld = std::move(withheld),
                  hashes = plan.deduplication.hashes, changed = std::move(plan.changed)](

@@ -113,6 +113,8 @@ size_t bytes_in_memory(const Batch& batch) {
   size_t bytes = batch.steps.size() + bytes_in_memory(batch.guards) +
                  bytes_in_memory(batch.leases) + bytes_in_memory(batch.leased_reads) +
                  bytes_in_memory(batch.doubted_groups) + bytes_in_memory(batch.seen);
+  if (batch.stamps)
+    bytes += bytes_in_memory(batch.stamps->folders) + bytes_in_memory(batch.stamps->numbers);
   if (batch.crossing) bytes += bytes_in_memory(batch.crossing->guards);
   if (batch.crossing && batch.crossing->floor)
     bytes += bytes_in_memory(batch.crossing->floor->authors);

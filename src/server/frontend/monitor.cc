@@ -168,6 +168,8 @@ std::string Monitor::metrics() const {
   add("read_lock_waits_total", +count.read_lock_waits,
       "Times that a batch waited for another volume's to be saved.");
   add("guesses_confirmed_total", +count.guesses_confirmed, "Guesses in batches that passed.");
+  add("guesses_stamped_total", +count.guesses_stamped,
+      "Of those, passed by their directory's stamp.");
   add("mutations_confirmed_total", +count.mutations_confirmed, "Mutations in batches that passed.");
   add("objections_total", +count.conflicts, "Wrong guesses and refused mutations.");
   add("content_jobs_total", +count.content_jobs,

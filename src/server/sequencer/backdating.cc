@@ -99,13 +99,16 @@ DateCheck::~DateCheck() {
 }
 
 void DateCheck::note_if_made(Use use, Ino ino, std::string_view name) {
-  (use >= Use::arrived ? arrivals_ : changes_)
-      .push_back(fact_of(static_cast<uint8_t>(use), ino, name));
+  std::vector<ReadTimes::Fact>& facts = use >= Use::arrived ? arrivals_ : changes_;
+  const ReadTimes::Fact fact = fact_of(static_cast<uint8_t>(use), ino, name);
+  if (facts.empty() || facts.back() != fact) facts.push_back(fact);
 }
 
 void DateCheck::note_change(const Mutation& mutation, Ino file) {
-  note_if_made(Use::change, file);
-  note_if_made(Use::arrived, file);
+  if (changed_files_.empty() || changed_files_.back() != file) {
+    note_if_made(Use::change, file);
+    note_if_made(Use::arrived, file);
+  }
   if (!for_each_block(mutation, [&](auto block) { note_if_made(Use::block, file, block); }))
     note_if_made(Use::reshaped, file);
   changed_files_.push_back(file);
@@ -138,6 +141,12 @@ void DateCheck::check(uint32_t step, const Guess& guess) {
   judge(step, std::max(restored, searched_has_its_mode_since_));
 }
 
+bool DateCheck::note_search(Ino folder) {
+  note(Use::access, folder);
+  return dated_steps_ > 0 &&
+         std::max(last(Use::restored, folder), last(Use::new_mode, folder)) > date_;
+}
+
 void DateCheck::note_stat_of_folder(Ino folder) { note(Use::status, folder); }
 
 void DateCheck::note_attempt(const Mutation& mutation) {
@@ -163,7 +172,7 @@ Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
   if (plan.sets_name) raise(last_touch_of_name(mutation.folder, mutation.name));
   if (plan.sets_to_name) raise(last_touch_of_name(mutation.to_folder, mutation.to_name));
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
-    if (touch.role == Touch::Role::created) continue;
+    if (touch.role == Touch::Role::created || touch.ino == newest_) continue;
     raise(all_.timestamps_.last_read(touch.ino, {}, stream_));
     raise(last(Use::held, touch.ino));
     raise(last(touch.role == Touch::Role::folder ? Use::name : Use::change, touch.ino));
@@ -235,7 +244,7 @@ void DateCheck::check(uint32_t step, const Mutation& mutation, const Plan& plan,
       note_if_made(Use::new_mode, touch.ino);
   }
   // A creation gives its name an inode that has never been there before.
-  if (mutation.verb == Verb::create) return;
+  if (mutation.verb == Verb::create) return void(newest_ = mutation.ino);
   const auto restore = [&](Ino folder, std::string_view name) {
     note_if_made(Use::restored, folder);
     note_if_made(Use::restored, folder, name);

@@ -33,6 +33,7 @@ class Backdating {
   // leases.
   void distrust_until(Clock::time_point end);
   void expect_crowd() { uses_->expect_crowd(); }  // after set_clock()
+  ReadTimes& uses() { return *uses_; }            // likewise
   std::optional<Date> now() const { return uses_ ? std::optional(now_) : std::nullopt; }
   // Outside any batch, somebody has tested the file's locks, or has lost one.
   void note_lock(Ino ino);
@@ -48,7 +49,7 @@ class Backdating {
   friend class DateCheck;
 
   enum class Use : uint8_t {
-    access,    // of an inode: its mode or owner has been relied on
+    access,    // of an inode: its mode or owner has been relied on. StampedReads takes this for 0
     change,    // of a file
     held,      // of an inode or a name: a job has counted on its staying as it was
     lock,      // of a file
@@ -84,6 +85,8 @@ class DateCheck {
 
   // For a guess that has held.
   void check(uint32_t step, const Guess& guess);
+  // For names in the folder that a stamp has passed. If it is true, each must be checked as well.
+  bool note_search(Ino folder);
   // Timestamps does not count that as a read.
   void note_stat_of_folder(Ino folder);
   // For every mutation, since a refusal tells its maker something too.
@@ -131,6 +134,8 @@ class DateCheck {
   absl::flat_hash_set<Ino> climbed_;  // one late step is enough for each
   std::vector<ReadTimes::Fact> changes_, arrivals_;
   std::vector<Ino> changed_files_;
+  // The file that the batch has made last. No other stream can have read or changed it.
+  Ino newest_{};
   bool continues_write_ = false;
   std::vector<Conflict> late_, overtaken_;
 };

@@ -10,7 +10,7 @@ struct Counters {
   using Count = std::atomic<uint64_t>;
 
   Count batches_passed{}, batches_failed{}, batches_skipped{}, batches_repeated{};
-  Count guesses_confirmed{}, mutations_confirmed{}, conflicts{};
+  Count guesses_confirmed{}, guesses_stamped{}, mutations_confirmed{}, conflicts{};
   Count content_jobs{}, content_waits{};
   Count foreign_checks{}, read_lock_waits{};
   Count lease_renewals{}, leases_recalled{}, recalls_unanswered{}, batches_held_by_leases{};

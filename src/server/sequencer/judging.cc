@@ -20,7 +20,9 @@ struct Sequencer::Trial {
         stamper(all.timestamps_, caller, batch.stream,
                 all.warnings_.foretold_time({batch.stream, &caller})),
         date_check(all.backdating_, batch, attempt.admission.date, attempt.admission.alive_at),
-        transaction(state, stamper, date_check, all.long_writes_, all.lock_turns_,
+        stamps({state, all.stamped_reads_, all.folder_counter_, stamper, date_check}, caller,
+               batch),
+        transaction(state, stamper, date_check, stamps, all.long_writes_, all.lock_turns_,
                     all.lost_mappings_, all.wall_turns_, caller, batch, all.disk_full_,
                     all.disk_full_ && all.state_.log().has_spent_reserve()) {}
   Trial(const Trial&) = delete;
@@ -48,6 +50,7 @@ struct Sequencer::Trial {
   Attempt& attempt;
   BatchStamper stamper;
   DateCheck date_check;
+  StampCheck stamps;
   Transaction transaction;
   const WaiterId waiter{batch.stream, &caller};
   std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
@@ -219,6 +222,7 @@ void Sequencer::give_verdict(Trial& trial) {
   backdating_.note_hold(batch, judgement.verdict.held);
   add_alone(counters_.batches_passed, 1);
   add_alone(counters_.guesses_confirmed, transaction.guesses());
+  add_alone(counters_.guesses_stamped, trial.stamps.passed());
   add_alone(counters_.mutations_confirmed, transaction.mutations());
 }
 

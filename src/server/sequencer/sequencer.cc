@@ -398,6 +398,8 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   tick_spanning();
   read_leases_.expire();
   timestamps_.expire();
+  stamped_reads_.expire();
+  if (!disk_full) folder_counter_.count_some();
 }
 
 }  // namespace ahead::server

@@ -102,6 +102,12 @@ class Sequencer {
   std::vector<std::string> land(std::span<const std::string> keys,
                                 std::span<const std::optional<std::string>> values,
                                 bool wants_more = true);
+  // Once those have landed. If true, stamps have moved, and it has added to the rows to prepare().
+  bool wants_more(const Caller& caller, const Batch& batch, Wants& wants) {
+    return want_rows_behind_moved_stamps(state_, caller.user, batch, wants);
+  }
+  // For the next try_handle(), of a batch that is too large to warm() at once. Null after that.
+  void warm_while_judging(const Wants* wants) { state_.warm_while_judging(wants); }
   // Shortly before it handles the batch.
   void warm(const Wants& wants, size_t step) { state_.warm(wants.part(), step); }
   // Whether the batch follows one that did not pass, so that handling it costs next to nothing.
@@ -150,6 +156,9 @@ class Sequencer {
     timestamps_.set_clock(clock_, time_of_day_ = now);
     snapshots_.set_time_of_day(now);
     backdating_.set_clock(clock_);
+    stamped_reads_.set_clock(
+        backdating_.now()->time,
+        {&timestamps_.reads(), &timestamps_.names_read(), &backdating_.uses()});
   }
   Clock::time_point next_due() const {
     return std::min({state_.next_due(), reservations_.next_due(), pause_.next_due()});
@@ -287,7 +296,9 @@ class Sequencer {
   ReadLeases read_leases_{state_, sessions_, reservations_, counters_, send_};
   Warnings warnings_{state_, reservations_, counters_, send_,
                      std::bind_front(&Sequencer::send_end, this)};
-  Timestamps timestamps_{state_, sessions_, read_leases_, options_.last > 0};
+  FolderCounter folder_counter_{state_};
+  StampedReads stamped_reads_{state_};
+  Timestamps timestamps_{state_, sessions_, read_leases_, stamped_reads_, options_.last > 0};
   LongWrites long_writes_{state_};
   ChangeTurns change_turns_;
   LockTurns lock_turns_;

@@ -40,6 +40,7 @@
 #include "server/sequencer/read_leases.h"
 #include "server/sequencer/read_times.h"
 #include "server/sequencer/sessions.h"
+#include "server/sequencer/stamps/stamped_reads.h"
 #include "wire/protocol/batch.h"
 #include "wire/protocol/steps.h"
 
@@ -48,14 +49,21 @@ namespace ahead::server {
 class Timestamps {
  public:
   // With `inherits`, an earlier sequencer may have answered reads.
-  Timestamps(StateCache& state, const Sessions& sessions, const ReadLeases& leases, bool inherits)
-      : state_(state), sessions_(sessions), leases_(leases), inherits_(inherits) {}
+  Timestamps(StateCache& state, const Sessions& sessions, const ReadLeases& leases,
+             StampedReads& stamped, bool inherits)
+      : state_(state),
+        sessions_(sessions),
+        leases_(leases),
+        stamped_(stamped),
+        inherits_(inherits) {}
 
   // Its predecessor's read leases may be in use until then.
   void distrust_until(Clock::time_point end);
   void expect_crowd() { reads_->expect_crowd(), names_read_->expect_crowd(); }  // after set_clock()
   // Until the first call, every mutation keeps its time, as restoring a backup needs.
   void set_clock(Clock::time_point steady, Time time_of_day);
+  ReadTimes& reads() { return *reads_; }
+  ReadTimes& names_read() { return *names_read_; }
   // Goes by a clock that is this far ahead, until the opposite call. It is no step of its own.
   void shift_clock(Time by) { now_ += by; }
   // A read that was answered without a guess, at `time_of_day`. An empty name stands for the inode.
@@ -106,6 +114,7 @@ class Timestamps {
   StateCache& state_;
   const Sessions& sessions_;
   const ReadLeases& leases_;
+  StampedReads& stamped_;
   const Caller* writer_ = nullptr;  // of the batch that is being judged
   const bool inherits_;
   // Names have a table of their own, since a search path can try millions that are absent. Each is
@@ -132,6 +141,8 @@ class BatchStamper {
   bool is_own(const InodeRow& row) const;
   // The guess has held. `row` is its subject, or for a name its folder.
   void note_read(const Guess& guess, const InodeRow& row);
+  // A stamp has passed guesses of names in the folder. StampedReads has each of those.
+  void note_search(const InodeRow& folder);
   // Before each mutation. `rest` has the steps that follow it.
   void look_ahead(const Mutation& mutation, const StepReader& rest);
   // Returns the mutation with the time that it is to have.
@@ -172,6 +183,7 @@ class BatchStamper {
   Time setback_;  // how far ahead this client's times may rightly be
   std::vector<Ino> moved_;
   Ino searched_{};
+  Ino newest_{};  // the last inode that the batch has made as its job's own
   absl::flat_hash_set<Ino> private_reads_;
   std::optional<Timestamps::Floor> floor_;
   absl::flat_hash_set<Ino> published_late_;

@@ -14,6 +14,7 @@
 #include "server/sequencer/sessions.h"
 #include "server/sequencer/spanning/read_locks.h"
 #include "server/sequencer/spanning/territory.h"
+#include "server/sequencer/stamps/stamp_check.h"
 #include "server/sequencer/timestamps.h"
 #include "server/sequencer/volume_orders.h"
 
@@ -24,7 +25,7 @@ class Transaction final : private View {
  public:
   // With `disk_full`, mutations that need more room are refused. With `has_spent_reserve` too, so
   // are those that cut a block in two.
-  Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
+  Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check, StampCheck& stamps,
               LongWrites& long_writes, LockTurns& lock_turns, LostMappings& lost_mappings,
               WallTurns& wall_turns, const Caller& caller, const Batch& batch, bool disk_full,
               bool has_spent_reserve);
@@ -98,6 +99,7 @@ class Transaction final : private View {
   StateCache& state_;
   BatchStamper& stamper_;
   DateCheck& date_check_;
+  StampCheck& stamps_;
   LongWrites& long_writes_;
   LockTurns& lock_turns_;
   LostMappings& lost_mappings_;

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "sim/servers/saved_folders.h"
+
 namespace ahead::sim {
 namespace {
 
@@ -134,6 +136,7 @@ void Client::submit(Stream& stream) {
   if (stream.batches_left == 0) return;
   if (stream.unanswered_id == 0) stream.view = history_.recent();
   Batch batch{stream.id, ++stream.last_id, stream.unanswered_id, invent_steps(stream)};
+  if (with_stamps()) stamp(batch);
   trace("batch ", uint64_t(batch.stream), ".", batch.id, " is submitted after ", batch.after);
   stream.unanswered_id = batch.id;
   stream.open++;
@@ -149,6 +152,14 @@ void Client::submit(Stream& stream) {
   if (!last) return;
   history_.ending(stream.id);
   session_.end_stream(stream.id);
+}
+
+void Client::stamp(Batch& batch) const {
+  batch.stamps = stamps_for(batch, SavedFolders(history_.recent_stores(), {}));
+  // As if the servers had not kept the sum up.
+  const auto sum = history_.store().get(folder_sum_key(Ino::root));
+  if (with_stamps("stale-sums") && batch.stamps && batch.stamps->folders[0].files && sum)
+    batch.stamps->folders[0].files = sum->versions;
 }
 
 // Often a file that held the block a while ago, and otherwise one that never did.
@@ -173,6 +184,13 @@ std::string Client::invent_steps(Stream& stream) {
   StepWriter steps;
   Model& view = stream.view;
   const bool mutates = percent(60);
+  if (with_stamps() && percent(50)) {
+    for (const std::string_view name : kNames) {
+      const Ino ino = view.find(name);
+      steps.add(Guess{Aspect::name, Ino::root, name, uint64_t(ino)});
+      if (ino != Ino::none) steps.add(Guess{Aspect::content, ino, {}, view.files.at(ino).version});
+    }
+  }
   for (int left = 1 + below(4); left > 0; left--) {
     const std::string_view name = one_of(kNames);
     const Ino ino = view.find(name);

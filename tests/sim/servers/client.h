@@ -37,6 +37,7 @@ class Client {
 
   void work();
   void submit(Stream& stream);
+  void stamp(Batch& batch) const;
   std::optional<ChunkOrigin> guess_origin(const Hash& hash);
   void hear(Stream& stream, const Batch& batch, const Result<Judgement>& answer);
   std::string invent_steps(Stream& stream);

@@ -1,6 +1,7 @@
 #include "sim/servers/history.h"
 
 #include "server/store/fsck.h"
+#include "sim/servers/saved_folders.h"
 
 namespace ahead::sim {
 namespace {
@@ -38,6 +39,8 @@ void History::submitted(const Batch& batch) {
 }
 
 void History::committed(std::string_view encoded) {
+  if (with_stamps()) earlier_stores_.push_front(store_);
+  if (earlier_stores_.size() > 4) earlier_stores_.pop_back();
   store_.apply(encoded);
   const size_t first = states_.size();
   const auto entry = Entry::parse(encoded);
@@ -205,6 +208,12 @@ void History::heard(Epoch epoch, SessionId session) {
 const Model& History::recent() const {
   const size_t lag = percent(70) ? 0 : below(std::min<size_t>(states_.size(), 6));
   return states_[states_.size() - 1 - lag];
+}
+
+std::vector<const MemoryStore*> History::recent_stores() const {
+  std::vector<const MemoryStore*> stores = {&store_};
+  while (!earlier_stores_.empty() && percent(20)) stores.push_back(&one_of(earlier_stores_));
+  return stores;
 }
 
 void History::check_the_end() const {

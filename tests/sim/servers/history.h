@@ -3,6 +3,7 @@
 // every other verdict must be true of a state that was committed between submission and answer.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "sim/servers/memory_store.h"
@@ -37,6 +38,8 @@ class History final : public LogWitness {
   // The newest state, or one a little older.
   const Model& recent() const;
   const MemoryStore& store() const { return store_; }
+  // The newest store, and perhaps some that are a little older. Only with_stamps().
+  std::vector<const MemoryStore*> recent_stores() const;
   // Once every stream has ended.
   void check_the_end() const;
 
@@ -73,6 +76,7 @@ class History final : public LogWitness {
 
   std::vector<Model> states_{1};
   MemoryStore store_;
+  std::deque<MemoryStore> earlier_stores_;
   Epoch epoch_{};
   Time elected_ = 0;
   std::map<StreamId, Stream> streams_;

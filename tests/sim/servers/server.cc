@@ -3,6 +3,7 @@
 #include "server/frontend/duplicates.h"
 #include "server/sequencer/corrections.h"
 #include "sim/servers/lease_reader.h"
+#include "sim/servers/saved_folders.h"
 
 namespace ahead::sim {
 namespace {
@@ -65,7 +66,7 @@ void Server::lead(Epoch epoch, Position last) {
                          .secret = kShareSecret,
                          .send_to_volume = std::bind_front(place_.send_to_volume, std::ref(*this))},
       store_, log_, counters_);
-  if (with_leases()) sequencer_->raise_version(kNewestVersion);
+  if (with_leases() || with_stamps()) sequencer_->raise_version(kNewestVersion);
   if (needs_clock()) sequencer_->take_office(moment(now()));
   scheduler_.emplace(std::bind_front(&Server::run_job, this));
 }
@@ -237,6 +238,7 @@ void Server::visit(Scheduler::Queue& queue) {
        left--) {
     Work& work = queue.work.front();
     Caller& caller = *work.caller;
+    if (work.batch() && sequencer_->wants_more(caller, *work.batch(), work.wants)) break;
     const std::shared_ptr<ContentJob> earlier_job = work.job;
     Sequencer::Progress progress;
     if (work.message) {

@@ -43,6 +43,7 @@ void simulate() {
   expect(all_agree(), "the servers' stores differ");
   for (const Server& server : servers) {
     count("batches that waited for a reserved file", server.counters().content_waits);
+    count("guesses passed by a stamp", server.counters().guesses_stamped);
     count("leases recalled", server.counters().leases_recalled);
     count("recalls unanswered", server.counters().recalls_unanswered);
     count("batches recognised as repeats", server.counters().batches_repeated);

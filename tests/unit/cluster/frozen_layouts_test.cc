@@ -89,7 +89,7 @@ std::set<std::string> layouts_of_today() {
   ADD(UsageRow), ADD(SnapshotRow), ADD(SnapshotPlanRow);
   ADD(VolumeTable), ADD(FreezeRow), ADD(WallChange), ADD(Head), ADD(LogRecord), ADD(Membership);
   ADD(AppendEndsRow), ADD(SnapshotMark);
-  ADD(NumbersTakenRow), ADD(UsedNumbersRow), ADD(HostRoll), ADD(ClosesRow);
+  ADD(NumbersTakenRow), ADD(UsedNumbersRow), ADD(HostRoll), ADD(ClosesRow), ADD(FolderSumRow);
   // Sent.
   ADD(ToServer), ADD(ToClient), ADD(Request::Question);
   ADD(VolumeQuestion::Body), ADD(Crossing), ADD(XattrChange);

@@ -51,6 +51,10 @@ class RowCache {
   }
 
   size_t changed_rows() const { return undo_.size(); }
+  // Calls `visit` with each tentative change: the row before, and after.
+  void for_each_change(const auto& visit) const {
+    for (const auto& [slot, before] : undo_) visit(before, slot->row);
+  }
   uint64_t store_reads() const { return store_reads_; }
 
   // False if the row is not here. It must then be given to land(), with whatever the store holds

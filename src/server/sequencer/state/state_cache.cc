@@ -5,6 +5,7 @@ namespace {
 
 // About what an inode and a name take in memory together.
 constexpr size_t kBytesPerFile = 448;
+constexpr size_t kFilesPerFolder = 8;  // fewer than is usual, since a sum is small
 // Applying a patch takes the store several reads, which is about as long as writing this much.
 constexpr size_t kBytesPerPatch = 2 * kKiB;
 
@@ -35,6 +36,7 @@ const InodeRow* StateCache::find_within_budget(Ino ino) {
 void StateCache::with_cache(Table table, const auto& visit) {
   if (table == Table::inodes) return visit(cache<InodeRow>());
   if (table == Table::names) return visit(cache<NameRow>());
+  if (table == Table::folder_sums) return visit(cache<FolderSumRow>());
   if (table == Table::leases) return visit(cache<LeaseRow>());
   visit(cache<StreamRow>());
 }
@@ -74,7 +76,18 @@ void StateCache::warm(const Wants::Part& part, size_t step) {
   }
 }
 
+void StateCache::warm_stretches(uint32_t step) {
+  const size_t stretch = step / Wants::kStepsPerStretch;
+  warm(judged_->stretch(stretch + 2), 1);
+  warm(judged_->stretch(stretch + 1), 2);
+}
+
 bool StateCache::try_keep() {
+  inode_changes_.clear();
+  cache<InodeRow>().for_each_change([this](const auto& before, const auto& after) {
+    inode_changes_.push_back({before ? &*before : nullptr, after ? &*after : nullptr});
+  });
+  if (!inode_changes_.empty()) update_folder_sums(*this, inode_changes_);
   EntryWriter& rows = rows_;
   rows.clear();
   each_cache(
@@ -157,6 +170,7 @@ void StateCache::close_entry() {
   constexpr size_t kFewRows = 16 * 1024;
   cache<InodeRow>().trim(rows_per_cache_, committed_);
   cache<NameRow>().trim(rows_per_cache_, committed_);
+  cache<FolderSumRow>().trim(rows_per_cache_ / kFilesPerFolder, committed_);
   cache<XattrsRow>().trim(0, committed_);
   cache<OrphanRow>().trim(0, committed_);
   cache<AppendEndsRow>().trim(kFewRows, committed_);

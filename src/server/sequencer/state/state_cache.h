@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/clock.h"
+#include "server/sequencer/state/folder_sums.h"
 #include "server/sequencer/state/pending_chunks.h"
 #include "server/sequencer/state/row_cache.h"
 
@@ -51,6 +52,11 @@ class StateCache {
   // Brings them into the processor's cache: a step at a time, from 0, with other work in between.
   static constexpr size_t kWarmingSteps = 5;
   void warm(const Wants::Part& part, size_t step);
+  // A large batch's rows would not stay there, so they are warmed a little ahead of its steps.
+  void warm_while_judging(const Wants* wants) { judged_ = wants; }
+  void warm_ahead_of(uint32_t step) {
+    if (judged_ && step % Wants::kStepsPerStretch == 0) warm_stretches(step);
+  }
 
   // Tentative changes.
   template <class Row>
@@ -138,6 +144,7 @@ class StateCache {
     std::apply([&](auto&... cache) { (visit(cache), ...); }, caches_);
   }
   void with_cache(Table table, const auto& visit);
+  void warm_stretches(uint32_t step);
   void make_room(size_t bytes);
   void append(bool continued);
 
@@ -159,9 +166,11 @@ class StateCache {
              RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<WallChange>,
              RowCache<AppendEndsRow>, RowCache<UsageRow>, RowCache<SnapshotRow>,
              RowCache<SnapshotPlanRow>, RowCache<LineageRow>, RowCache<NumbersTakenRow>,
-             RowCache<UsedNumbersRow>, RowCache<SnapshotMark>, RowCache<HostRoll>,
-             RowCache<ClosesRow>>
+             RowCache<UsedNumbersRow>, RowCache<SnapshotMark>, RowCache<FolderSumRow>,
+             RowCache<HostRoll>, RowCache<ClosesRow>>
       caches_;
+  const Wants* judged_ = nullptr;
+  std::vector<InodeChange> inode_changes_;
   std::vector<NewChunk> tentative_chunks_;
   bool shares_content_ = false;
   SnapshotId newest_snapshot_ = 0, last_marked_snapshot_ = 0;

@@ -32,15 +32,29 @@ struct Wants {
     const char* keys = nullptr;
   };
 
+  static constexpr uint32_t kStepsPerStretch = 16;
+
+  // Leaves out the rows of guesses that a stamp stands for.
   static Wants of(const Batch& batch, VolumeId volume = {});
+  // Adds those, for the stamps that have `moved`. False if none has.
+  bool add_behind_stamps(const Batch& batch, const std::vector<bool>& moved);
 
   Part part(size_t first = 0, size_t most = SIZE_MAX) const {
     return {std::span(rows).subspan(first, std::min(most, rows.size() - first)), keys.data()};
   }
-  size_t bytes() const { return rows.size() * sizeof(Row) + keys.size(); }
+  // The rows that of() has found for that stretch of steps.
+  Part stretch(size_t number) const {
+    if (number + 1 >= stretches.size()) return {};
+    return part(stretches[number], stretches[number + 1] - stretches[number]);
+  }
+  size_t bytes() const {
+    return rows.size() * sizeof(Row) + keys.size() + stretches.size() * sizeof stretches[0];
+  }
 
   std::vector<Row> rows;
   std::string keys;
+  std::vector<uint32_t> stretches;  // the first row of each
+  std::vector<bool> stamped;        // by stamp: the rows behind it are still left out
 };
 
 }  // namespace ahead::server

@@ -18,6 +18,9 @@ constexpr std::chrono::nanoseconds kTick = 100ms;
 constexpr size_t kGroupMessages = 128, kGroupBytes = 256 * kKiB;
 constexpr size_t kGroupsAtOnce = 6;  // all but one wait for the store meanwhile
 constexpr size_t kCrowdBatchesPerTick = 100;
+// So many steps touch most pages of the tables of reads within seconds, as one large build does.
+constexpr size_t kStepBytesPerTickForHugePages = 256 * kKiB;
+constexpr size_t kMostRowsWarmedAtOnce = 256;  // more would wait for each other
 // In an overload the queue is as often before this thread or behind it, so its work counts too.
 constexpr auto kHardWorkPerTick = kTick * 3 / 4;
 
@@ -99,7 +102,7 @@ class SequencerThread::Loop {
   std::list<Group> groups_;
   Clock::time_point now_;
 
-  size_t batches_since_tick_ = 0;
+  size_t batches_since_tick_ = 0, step_bytes_since_tick_ = 0;
   Clock::duration worked_since_tick_{};
   Clock::duration work_per_tick_{};  // over about a second
   bool crowded_ = false, has_been_crowded_ = false;
@@ -173,7 +176,9 @@ void SequencerThread::Loop::tick() {
   sequencer_.raise_version(log_.common_version());
   crowded_ = std::exchange(batches_since_tick_, 0) >= kCrowdBatchesPerTick;
   scheduler_.set_crowded(crowded_);
-  if (crowded_ && !std::exchange(has_been_crowded_, true)) sequencer_.expect_crowd();
+  const bool reads_much = std::exchange(step_bytes_since_tick_, 0) >= kStepBytesPerTickForHugePages;
+  if ((crowded_ || reads_much) && !std::exchange(has_been_crowded_, true))
+    sequencer_.expect_crowd();
   work_per_tick_ += (std::min(std::exchange(worked_since_tick_, {}), kTick) - work_per_tick_) / 8;
 }
 
@@ -254,7 +259,7 @@ void SequencerThread::Loop::handle_group(std::list<Group>::iterator group) {
 // Waiting for memory is most of what a small batch costs. So each batch's rows are brought into the
 // processor's cache in steps, while the few batches before it are handled.
 void SequencerThread::Loop::warm_ahead(const Group& group, size_t next) {
-  constexpr size_t kMostRows = 2048, kMostBytes = 4 * kKiB;  // more would not stay in the cache
+  constexpr size_t kMostBytes = 4 * kKiB;
   for (size_t step = 0; step < StateCache::kWarmingSteps; step++) {
     const size_t index = next + StateCache::kWarmingSteps - step;
     if (index >= group.messages.size()) continue;
@@ -264,7 +269,7 @@ void SequencerThread::Loop::warm_ahead(const Group& group, size_t next) {
     if (step == 0) prefetch(work.caller.get(), sizeof(Caller));
     if (step == 1) work.caller->streams.prefetch(batch->stream);
     if (step == 3) prefetch(batch->steps.data(), std::min(batch->steps.size(), kMostBytes));
-    if (work.wants.rows.size() <= kMostRows) sequencer_.warm(work.wants, step);
+    if (work.wants.rows.size() <= kMostRowsWarmedAtOnce) sequencer_.warm(work.wants, step);
   }
 }
 
@@ -275,11 +280,18 @@ void SequencerThread::Loop::visit(const Group& group, const Visit& next) {
        index++) {
     warm_ahead(group, index);
     Work& work = queue.work.front();
+    const Batch* const batch = work.batch();
+    if (batch && batch->stamps && !Sequencer::is_doomed(*work.caller, *batch) &&
+        sequencer_.wants_more(*work.caller, *batch, work.wants))
+      break;
     const std::shared_ptr<ContentJob> earlier_job = work.job;
     const uint64_t logged = sequencer_.bytes_logged();
     Sequencer::Progress progress;
     if (work.message) {
+      if (work.wants.rows.size() > kMostRowsWarmedAtOnce)
+        sequencer_.warm_while_judging(&work.wants);
       progress = sequencer_.try_handle(work.caller, *work.message, work.respond, work.job);
+      sequencer_.warm_while_judging(nullptr);
     } else {
       sequencer_.disconnect(*work.caller);
     }
@@ -295,7 +307,8 @@ void SequencerThread::Loop::visit(const Group& group, const Visit& next) {
     if (progress.kind == Kind::needs_content) return scheduler_.wait_for_own_job(queue);
     if (progress.kind == Kind::waiting) return scheduler_.wait_for(queue, progress.obstacle);
     if (progress.kind == Kind::unfinished) break;
-    batches_since_tick_ += work.batch() != nullptr;
+    batches_since_tick_ += batch != nullptr;
+    step_bytes_since_tick_ += batch ? batch->steps.size() : 0;
     work.job = earlier_job;  // to be freed with the rest, on another thread
     std::list<Work>& spent = dispatcher_.parcel().spent;
     spent.splice(spent.end(), queue.work, queue.work.begin());

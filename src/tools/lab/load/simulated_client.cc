@@ -33,11 +33,10 @@ void SimulatedClient::hear(const Changes& changes) {
       std::ranges::count(changes.facts.inodes, home_.header(), &Inode::ino);
 }
 
-void SimulatedClient::submit(StepWriter steps, Judged judged, Batch batch) {
+void SimulatedClient::submit(Batch batch, Judged judged) {
   batch.stream = stream_;
   batch.id = ++last_batch_;
   batch.after = std::exchange(follows_, last_batch_);
-  batch.steps = std::move(steps).finish();
   link_.submit(std::move(batch),
                [this, judged = std::move(judged)](const Batch&, Result<Judgement> judgement) {
                  if (!judgement) return expect(judgement.error().code == ECANCELED, "no answer");

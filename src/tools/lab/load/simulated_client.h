@@ -38,8 +38,11 @@ class SimulatedClient {
   Ino new_inos(const Sources& place, uint64_t count) {
     return in_volume(place.volume(), std::exchange(last_ino_, last_ino_ + count) + 1);
   }
-  // Follows the batch before, unless that has failed. `batch` has its optional members.
-  void submit(StepWriter steps, Judged judged, Batch batch = {});
+  // Follows the batch before, unless that has failed.
+  void submit(Batch batch, Judged judged);
+  void submit(StepWriter steps, Judged judged) {
+    submit(Batch{.steps = std::move(steps).finish()}, std::move(judged));
+  }
   void expect(bool holds, const char* otherwise);
 
   WorkerContext& context_;

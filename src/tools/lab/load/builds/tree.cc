@@ -15,13 +15,15 @@ constexpr int kSearchFolders = 12, kSharedHeaders = 200;
 uint32_t TreeShape::add(uint32_t folder, std::string name, uint32_t bytes) {
   const auto number = static_cast<uint32_t>(nodes.size());
   nodes.push_back({folder, std::move(name), bytes == 0, bytes});
-  if (number > 0) nodes[folder].children.push_back(number);
+  if (number == 0) return number;
+  nodes[folder].children.push_back(number);
+  nodes[folder].named[nodes[number].name] = number;
   return number;
 }
 
 uint32_t TreeShape::child(uint32_t folder, std::string_view name) const {
-  return *std::ranges::find(nodes[folder].children, name,
-                            [this](uint32_t node) { return std::string_view(nodes[node].name); });
+  const auto found = nodes[folder].named.find(absl::string_view(name.data(), name.size()));
+  return found == nodes[folder].named.end() ? 0 : found->second;
 }
 
 TreeShape TreeShape::of_workspace(uint64_t blocks) {

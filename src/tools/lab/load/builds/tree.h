@@ -1,6 +1,8 @@
 // The shape of the trees that simulated builds use: that of the chip workspace in bench/.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <random>
 #include <string>
 #include <vector>
@@ -17,6 +19,7 @@ struct TreeShape {
     bool is_folder = false;
     uint32_t bytes = 0;
     std::vector<uint32_t> children;
+    absl::flat_hash_map<std::string, uint32_t> named;  // the same
   };
 
   // One block of the chip for each, with its RTL files, models and headers: 600 files.
@@ -25,7 +28,7 @@ struct TreeShape {
   static TreeShape of_shared_headers();
 
   uint32_t add(uint32_t folder, std::string name, uint32_t bytes = 0);  // 0 bytes for a folder
-  uint32_t child(uint32_t folder, std::string_view name) const;
+  uint32_t child(uint32_t folder, std::string_view name) const;         // 0 if there is none
 
   std::vector<Node> nodes;
 };

@@ -57,11 +57,51 @@ void Workstation::hear(const Changes& changes) {
 }
 
 void Workstation::learn(const Inode& inode) {
-  const uint64_t own = distance(top_, inode.ino), shared = distance(volume_.shared.top, inode.ino);
-  Known* const known = own < own_.size()         ? &own_[own]
-                       : shared < shared_.size() ? &shared_[shared]
-                                                 : nullptr;
-  if (known && inode.version >= known->version) *known = Known::of(inode);
+  const std::optional<Subject> source = source_at(inode.ino);
+  if (source && inode.version >= known(*source).version)
+    (source->tree == Tree::own ? own_ : shared_)[source->number] = Known::of(inode);
+}
+
+std::optional<client::KnownFolders::Listed> Workstation::listing(Ino folder) const {
+  const std::optional<Subject> source = source_at(folder);
+  if (!source) return std::nullopt;
+  return Listed{known(*source).content, shape_of(*source).nodes[source->number].children.size()};
+}
+
+bool Workstation::has_name(Ino folder, std::string_view name, Ino leads_to) const {
+  const Subject source = source_at(folder).value_or(Subject{});
+  const uint32_t child = shape_of(source).child(source.number, name);
+  return leads_to == (child == 0 ? Ino::none : ino_of({source.tree, child}));
+}
+
+bool Workstation::for_each_file(Ino folder, const std::function<void(const Inode&)>& visit) const {
+  const Subject source = source_at(folder).value_or(Subject{});
+  for (const uint32_t child : shape_of(source).nodes[source.number].children) {
+    if (shape_of(source).nodes[child].is_folder) continue;
+    const Known& file = known({source.tree, child});
+    visit({.ino = ino_of({source.tree, child}),
+           .links = 1,
+           .version = file.version,
+           .access_version = file.access,
+           .content_version = file.content});
+  }
+  return true;
+}
+
+Ino Workstation::home_of(Ino file) const {
+  const std::optional<Subject> source = source_at(file);
+  return source ? ino_of(folder_of(*source)) : Ino::none;
+}
+
+std::optional<Subject> Workstation::source_at(Ino ino) const {
+  const uint64_t own = distance(top_, ino), shared = distance(volume_.shared.top, ino);
+  if (own < own_.size()) return Subject{Tree::own, uint32_t(own)};
+  if (shared < shared_.size()) return Subject{Tree::shared, uint32_t(shared)};
+  return std::nullopt;
+}
+
+const TreeShape& Workstation::shape_of(Subject source) const {
+  return source.tree == Tree::own ? project_.workspace : project_.shared;
 }
 
 Ino Workstation::ino_of(Subject subject) const {
@@ -73,16 +113,13 @@ Ino Workstation::ino_of(Subject subject) const {
 
 Subject Workstation::folder_of(Subject subject) const {
   if (subject.tree == Tree::made) return {Tree::made, script_->outputs[subject.number].folder};
-  const TreeShape& shape = subject.tree == Tree::own ? project_.workspace : project_.shared;
-  return {subject.tree, shape.nodes[subject.number].folder};
+  return {subject.tree, shape_of(subject).nodes[subject.number].folder};
 }
 
 std::string_view Workstation::name_of(Subject subject) const {
   if (subject.number == 0) return subject.tree == Tree::own ? top_name_ : out_name_;
   if (subject.tree == Tree::made) return script_->outputs[subject.number].name;
-  return (subject.tree == Tree::own ? project_.workspace : project_.shared)
-      .nodes[subject.number]
-      .name;
+  return shape_of(subject).nodes[subject.number].name;
 }
 
 const Workstation::Known& Workstation::known(Subject subject) const {
@@ -206,30 +243,30 @@ void Workstation::send(size_t index) {
   if (const Date date = clock_.earliest(steady_time()); date.epoch != 0 && flags && !was_late_)
     batch.date = date, batch.dated_steps = steps.count();
   was_late_ = false;
+  batch.steps = std::move(steps).finish();
+  if (context_.plan.stamps && link_.link(home_.volume()).version() >= kFolderStampsVersion)
+    batch.stamps = client::stamps_for(batch, *this);
   const bool is_first_try = index >= first_never_sent_;
   first_never_sent_ = std::max(first_never_sent_, index + 1);
   context_.statistics.batches_sent += kind_ != Build::checkout;
-  submit(
-      std::move(steps),
-      [this, is_first_try, sent = std::move(sent), attempt = attempt_](const Judgement& judgement) {
-        const Verdict& verdict = judgement.verdict;
-        if (verdict.clock) clock_.observe(*verdict.clock, steady_time());
-        if (attempt != attempt_)
-          return expect(verdict.outcome == Outcome::skipped, "a batch overtook one that failed");
-        if (verdict.outcome == Outcome::passed) {
-          check_pass(sent, judgement);
-          if (kind_ != Build::checkout)
-            context_.statistics.confirm(script_->batches[passed_].size(), due_[passed_],
-                                        !is_first_try);
-          passed_++;
-        } else {
-          check_failure(sent, judgement);
-          attempt_++;
-          next_ = passed_;
-        }
-        advance();
-      },
-      std::move(batch));
+  submit(std::move(batch), [this, is_first_try, sent = std::move(sent),
+                            attempt = attempt_](const Judgement& judgement) {
+    const Verdict& verdict = judgement.verdict;
+    if (verdict.clock) clock_.observe(*verdict.clock, steady_time());
+    if (attempt != attempt_)
+      return expect(verdict.outcome == Outcome::skipped, "a batch overtook one that failed");
+    if (verdict.outcome == Outcome::passed) {
+      check_pass(sent, judgement);
+      if (kind_ != Build::checkout)
+        context_.statistics.confirm(script_->batches[passed_].size(), due_[passed_], !is_first_try);
+      passed_++;
+    } else {
+      check_failure(sent, judgement);
+      attempt_++;
+      next_ = passed_;
+    }
+    advance();
+  });
 }
 
 void Workstation::check_failure(const Sent& sent, const Judgement& judgement) {

@@ -2,6 +2,7 @@
 
 #include <asio/steady_timer.hpp>
 
+#include "client/link/stamping.h"
 #include "tools/lab/load/builds/project.h"
 #include "tools/lab/load/simulated_client.h"
 
@@ -9,7 +10,7 @@ namespace ahead::tools::lab {
 
 // A client that checks out a workspace of its own, and then builds in it again and again, with no
 // read leases. It knows what every verdict and fetch must be.
-class Workstation final : public SimulatedClient {
+class Workstation final : public SimulatedClient, client::KnownFolders {
  public:
   Workstation(WorkerContext& context, Dialer dialer, const Sources& home, const Project& project);
 
@@ -35,6 +36,13 @@ class Workstation final : public SimulatedClient {
   void watch(client::Link& link) override;
   void hear(const Changes& changes) override;
 
+  std::optional<Listed> listing(Ino folder) const override;
+  bool has_name(Ino folder, std::string_view name, Ino leads_to) const override;
+  bool for_each_file(Ino folder, const std::function<void(const Inode&)>& visit) const override;
+  Ino home_of(Ino file) const override;
+
+  std::optional<Subject> source_at(Ino ino) const;  // empty for an output
+  const TreeShape& shape_of(Subject source) const;
   Ino ino_of(Subject subject) const;
   Subject folder_of(Subject subject) const;
   std::string_view name_of(Subject subject) const;
