@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/quick_hash.h"
 #include "base/result.h"
 
 namespace ahead::server {
@@ -19,7 +20,9 @@ uint32_t tag_of(ReadTimes::Fact fact) { return static_cast<uint64_t>(fact) >> 32
 }  // namespace
 
 ReadTimes::Fact ReadTimes::fact_of(Ino ino, std::string_view name) {
-  return Fact{absl::Hash<std::pair<Ino, std::string_view>>()({ino, name})};
+  // Seeded anew in each process, so that nobody can aim reads at a colleague's bucket.
+  const uint64_t seed = absl::Hash<Ino>()(ino);
+  return Fact{name.empty() ? mix(seed, 0) : hash_text(name, seed)};
 }
 
 // The pages are left untouched, so a small share never pays for most of the table.

@@ -107,18 +107,21 @@ void StepWriter::add(const Mutation& mutation) {
 
 [[gnu::flatten]] const Step* StepReader::next() {
   if (decoder_.at_end()) return nullptr;
+  // A copy can stay in registers. The member would be stored again after each byte.
+  Decoder decoder = decoder_;
   uint8_t tag = 0;
-  decoder_(tag);
+  decoder(tag);
   if (tag < kFirstVerb) {
     Guess& guess = step_.emplace<Guess>();
     guess.aspect = Aspect{tag};
-    decoder_.require(guess.aspect <= Aspect::attributes);
-    guess_fields(decoder_, guess, context_);
+    decoder.require(guess.aspect <= Aspect::attributes);
+    guess_fields(decoder, guess, context_);
   } else {
     Mutation& mutation = step_.emplace<Mutation>();
     mutation.verb = Verb(tag - kFirstVerb);
-    mutation_fields(decoder_, mutation, context_);
+    mutation_fields(decoder, mutation, context_);
   }
+  decoder_ = decoder;
   return malformed() ? nullptr : &step_;
 }
 
