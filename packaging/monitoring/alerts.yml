@@ -105,3 +105,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is up, but does not count towards its group's majority."
           action: "`ahead cluster status` says what it waits for."
+      - alert: AheadStandbyIsBehind
+        expr: min(ahead_standby_lag_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby is over a minute behind, so the loss of the main site would lose that much."
+          action: "`ahead standby status` says what it waits for."

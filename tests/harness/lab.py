@@ -86,7 +86,7 @@ class Lab:
     """A cluster, for a `with` block. `scratch` is an empty local folder that goes with it."""
 
     def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None, leases=None, outages_outlast_leases=False,
-                 is_virtual=False):
+                 is_virtual=False, standby_rtt=None, standby_mbit=None):
         """`leases` says whether its clients take read leases. By default AHEAD_LEASES does.
 
         With `outages_outlast_leases`, cutting a link or stopping a server returns once leases have run out, so that jobs must guess.
@@ -96,7 +96,8 @@ class Lab:
         self._environment = {} if leases is None else {"AHEAD_LEASES": "on" if leases else "off"}
         self.servers, self.groups, self._jobs = servers, groups or 1, []
         self.launcher = []  # words before each ahead-lab command, as to start servers in a namespace
-        self._up = _options(servers=servers, groups=groups, peer_rtt=peer_rtt, set=settings, owner=os.getpid())
+        self._up = _options(servers=servers, groups=groups, peer_rtt=peer_rtt, standby_rtt=standby_rtt, standby_mbit=standby_mbit,
+                            set=settings, owner=os.getpid())
 
     def __enter__(self):
         self._top = Path(tempfile.mkdtemp(prefix="ahead-"))
@@ -144,6 +145,10 @@ class Lab:
         if action in ("kill", "stop", "pause"):
             self.outlast_leases()
 
+    def site(self, name, action):
+        """Needs standby_rtt. `name` is main or standby, and `action` a server's, or cut, heal or follow."""
+        self.command("site", name, action)
+
     def outlast_leases(self):
         if self._outages_outlast_leases:
             time.sleep(LEASE_TERM)
@@ -172,7 +177,8 @@ class Lab:
         return int((self.folder / part / "pid").read_text().split()[0])
 
     def logs(self):
-        return {path.parent.name: path.read_text(errors="replace") for path in sorted(self.folder.glob("*/log"))}
+        paths = sorted([*self.folder.glob("*/log"), *self.folder.glob("standby/*/log")])
+        return {str(path.parent.relative_to(self.folder)): path.read_text(errors="replace") for path in paths}
 
     def on_server_disk(self, text):
         return subprocess.run(["grep", "-rqsF", text, *self.folder.glob("server-*/data")]).returncode == 0

@@ -109,6 +109,7 @@ class Daemon final : public Client {
   CacheView cache() const override { return cache_->view(); }
   std::string index_path() const override { return cache_->index().path(); }
   bool is_read_only() const override { return is_read_only_; }
+  bool follows_a_loss() const override { return engine_.follows_a_loss(); }
   bool has_jobs() const override { return jobs_.running() > 0; }
   void note_lost_writes(pid_t thread, int error) override {
     asio::post(io_,

@@ -65,6 +65,9 @@ class Client {
   virtual std::string index_path() const = 0;
   virtual bool is_read_only() const = 0;
   virtual bool has_jobs() const = 0;
+  // The run before this one had seen changes that a promoted standby lacks. What it left unsent may
+  // follow from those.
+  virtual bool follows_a_loss() const = 0;
   // A program on the mount has been told, in a way that it may not notice, that writes were lost.
   // So the jobs that it descends from must not end with 0.
   virtual void note_lost_writes(pid_t thread, int error) = 0;

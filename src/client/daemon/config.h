@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -69,6 +70,10 @@ struct ClientConfig {
   std::optional<Guest> guest;
   // Nor is this. One user's job could keep another user's `open` waiting with a claim.
   bool is_on_shared_host = false;
+
+  // Has the whole daemon start afresh, since a promoted standby lacks what this client has seen. It
+  // must not wait. It is never in the file.
+  std::function<void()> start_afresh;
 
   // For what the next daemon must know: the locks, the jobs and the retired servers.
   const std::string& notes_folder() const { return guest ? guest->notes_folder : folder; }

@@ -48,7 +48,8 @@ WarningRelay::Driver driver_for_warnings(asio::io_context& io, Router& router) {
 
 Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls,
                Cache& cache, std::function<void()> on_news)
-    : cache_(cache),
+    : config_(config),
+      cache_(cache),
       on_news_(std::move(on_news)),
       held_locks_(config.notes_folder() + "/locks"),
       closed_files_(io, std::bind_front(&Engine::tell_of_closes, this),
@@ -80,6 +81,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                    .packer = &packer_,
                    .wants_office_keys = !config.office_cache.empty(),
                    .seen_earlier = cache.saved_points(),
+                   .on_lost_with_site = std::bind_front(&Engine::leave_note_of_losses, this),
                    .on_warning =
                        [this](VolumeId volume, Warning warning) {
                          warnings_.receive(volume, std::move(warning));
@@ -217,6 +219,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
   if (!folders.empty()) note_gap();
   if (volume == VolumeId::root) {
     cache_.index().put_inode(welcome.root);
+    report_losses();
     // Every path starts there, so an empty cache need not wait for the first miss.
     prefetcher_.missed({.kind = Want::Kind::listing, .ino = Ino::root}, 0);
   }
@@ -385,6 +388,7 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
     read_leases_.judged(withheld, judgement ? &*judgement : nullptr);
     if (!judgement) return done(judgement.error());
     rooms_.note(*judgement);
+    note_receipts(batch, *judgement);
     warnings_.note_verdict(judgement->verdict);
     observe_clock(judgement->verdict.clock);
     if (usage) tell_of_names(judgement->facts);
@@ -558,7 +562,9 @@ ClientStatus Engine::status() const {
           .content_bytes = cache_.segments().bytes(),
           .content_capacity = cache_.segments().capacity(),
           .misses = demand_fetcher_.misses(),
-          .open_misses = demand_fetcher_.waiting()};
+          .open_misses = demand_fetcher_.waiting(),
+          .site = router_.site(),
+          .standby = router_.standby_progress()};
 }
 
 Error Engine::explain(int error) const {

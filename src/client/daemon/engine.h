@@ -15,6 +15,7 @@
 #include "client/daemon/job_deadlines.h"
 #include "client/daemon/leases.h"
 #include "client/daemon/quota_rooms.h"
+#include "client/daemon/receipts.h"
 #include "client/daemon/saved_changes.h"
 #include "client/daemon/warning_relay.h"
 #include "client/fetch/block_writer.h"
@@ -54,7 +55,8 @@ class Engine {
   // Fails all work, and saves the cache.
   void stop();
   bool stopped() const { return stopped_; }
-  bool has_gone_back() const { return has_gone_back_; }  // see JobWelcome
+  bool has_gone_back() const { return has_gone_back_; }    // see JobWelcome
+  bool follows_a_loss() const { return follows_a_loss_; }  // for any thread: see Client
 
   ClientStatus status() const;  // without its jobs
   Error explain(int error) const;
@@ -98,6 +100,9 @@ class Engine {
   void on_changes(Changes changes);
   void note_gap();
   void resume_closes();
+  void note_receipts(const Batch& batch, const Judgement& judgement);
+  void leave_note_of_losses(const Promotion& promotion);
+  void report_losses();
   void tell_of_closes(const std::vector<ClosedFile>& files, bool are_by_jobs);
   void tell_of_names(const Facts& facts) const;
   void note_uses(const Batch& batch, Usage* usage);
@@ -110,6 +115,10 @@ class Engine {
   void save_when_idle();
   void save();
 
+  const ClientConfig config_;
+  std::optional<Losses> unreported_ = load_note_of_losses(config_);
+  const bool follows_a_loss_ = unreported_.has_value();
+  Receipts receipts_;
   Cache& cache_;
   const std::function<void()> on_news_;
   ClusterId cluster_{};
@@ -163,7 +172,7 @@ class Engine {
   std::optional<Clock::time_point> unsaved_since_;
   Clock::time_point last_change_;
   bool stopped_ = false;
-  bool has_gone_back_ = false;
+  bool has_gone_back_ = follows_a_loss_;
 };
 
 }  // namespace ahead::client

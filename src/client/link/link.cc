@@ -182,13 +182,36 @@ void Link::dial_server(Server& server) {
 void Link::ping(Line& line) {
   line.last_ping = Clock::now();
   if (!line.silent_since) line.silent_since = line.last_ping;
-  line.connection->send(
-      encode(ToServer(Ping{.sent = nanoseconds(line.last_ping), .wants_news = true})));
+  line.connection->send(encode(ToServer(Ping{
+      .sent = nanoseconds(line.last_ping), .wants_news = true, .site = options_.promotion->site})));
+}
+
+void Link::leave_site(bool for_good) {
+  has_left_ |= for_good;
+  for (Line& line : lines_) {
+    if (!line.closed) line.open ? show_writ(line) : close(line);
+  }
+  for (Server& server : servers_) server = {server.address};
+  hint_.clear();
+  may_have_moved_ = true;
+  at_standby_.reset();
+  tick_in(0s);
+}
+
+void Link::show_writ(Line& line) {
+  const Promotion& latest = *options_.promotion;
+  line.connection->send(encode(ToServer(Ping{.site = latest.site, .writ = latest.writ})));
+  line.connection->finish();
+  give_line_up(line);
 }
 
 void Link::close(Line& line) {
-  line.closed = true;
   line.connection->close();
+  give_line_up(line);
+}
+
+void Link::give_line_up(Line& line) {
+  line.closed = true;
   if (current_ != &line) return;
   current_ = nullptr;
   replica_.end();
@@ -253,7 +276,15 @@ std::optional<bool> Link::is_volume_known() const {
 }
 
 void Link::on_pong(Line& line, const Pong& pong) {
+  // First, since that site has retired the servers that are to be shown its writ.
+  if (pong.promotion && pong.promotion->site > options_.promotion->site)
+    options_.on_promotion(*pong.promotion);
   options_.tls->retire_servers(pong.retired_servers);
+  if (line.closed) return;
+  if (pong.epoch != 0 && site_of_epoch(pong.epoch) < options_.promotion->site)
+    return show_writ(line);
+  // It has yet to read its own table, and cannot say what its site lacks.
+  if (site_of_epoch(pong.epoch) > options_.promotion->site) return;
   line.will_tell = pong.will_tell;
   Server& server = *line.server;
   const bool held_volume = server.holds_volume.value_or(false);
@@ -274,6 +305,7 @@ void Link::on_pong(Line& line, const Pong& pong) {
   if (!line.said_hello && !greets) return;
   if (pong.held > kLongestTimedHold) return ping(line);
   hint_.clear();
+  at_standby_ = pong.at_standby;
   options_.on_fullness(options_.volume, pong.is_full);
   const Time our_now = wall_time().count();  // first, so that it lies within the round trip
   const Time steady_now = nanoseconds(Clock::now());
@@ -315,6 +347,7 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   if (!line.said_hello || &line == current_ || (current_ && welcome.epoch < epoch_)) {
     return close(line);
   }
+  if (site_of_epoch(welcome.epoch) < options_.promotion->site) return show_writ(line);
   if (const Status followed = follow_history(line, welcome); !followed) {
     if (options_.on_gone_back) options_.on_gone_back(followed.error());
     return stop(followed.error());

@@ -62,6 +62,12 @@ class Link {
     std::map<VolumeId, LogPoints> seen_earlier;
     // The volume has gone back in time since this link first heard from it, and the link stops.
     std::function<void(const Error&)> on_gone_back;
+    // The latest that the client knows of, and what to do about a later one: see Router.
+    const Promotion* promotion = nullptr;
+    std::function<void(const Promotion&)> on_promotion;
+    // A promoted site lacks what this client has seen. Work waits from then on, until stop().
+    // Without this, it fails.
+    std::function<void(const Promotion&)> on_lost_with_site;
     // Needed by those who send AskWarnings.
     std::function<void(VolumeId, Warning)> on_warning;
     std::function<void(VolumeId, WarningEnd)> on_warning_end;
@@ -83,6 +89,9 @@ class Link {
   void measure_round_trip();
   // Fails all work, now and from now on.
   void stop(Error why);
+  // Shows each server the writ of `Options::promotion`, and hangs up. With `for_good` it dials no
+  // more.
+  void leave_site(bool for_good);
 
   const Session& session() const { return session_; }
   SessionId session_id() const { return session_id_; }
@@ -101,6 +110,8 @@ class Link {
   const std::vector<std::string>& members() const { return options_.members; }
   uint64_t bytes_sent() const;
   uint64_t bytes_received() const;
+  bool was_welcomed() const { return welcomes_ > 0; }
+  std::optional<uint64_t> at_standby() const { return at_standby_; }  // as in the last Pong
   const LogPoints& seen() const { return seen_; }
   void note_seen(LogPoint point) { note_point(seen_, point); }  // by way of another volume
   FormatVersion version() const { return version_; }            // as of the last Welcome or Pong
@@ -149,6 +160,8 @@ class Link {
   void dial_server(Server& server);
   void ping(Line& line);
   void close(Line& line);
+  void give_line_up(Line& line);
+  void show_writ(Line& line);
   void receive(Line& line, const std::string& bytes);
   void on_pong(Line& line, const Pong& pong);
   void on_welcome(Line& line, const Welcome& welcome);
@@ -211,7 +224,8 @@ class Link {
   bool trouble_held_up_work_ = false;  // when on_trouble was last called
   Error failure_;
   Clock::time_point gave_up_at_;
-  bool stopped_ = false;
+  bool stopped_ = false, has_left_ = false;
+  std::optional<uint64_t> at_standby_;
   uint64_t closed_sent_ = 0, closed_received_ = 0;
 };
 

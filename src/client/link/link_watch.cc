@@ -56,6 +56,7 @@ void Link::tick() {
     if (session_.waiting()) tick_in(0s);
     return;
   }
+  if (has_left_) return set_trouble("the standby has been promoted, and this client starts afresh");
   const Clock::time_point now = Clock::now();
   const Clock::duration waited = session_.waiting() ? now - awaited_since_ : 0s;
   const Clock::duration silent =

@@ -74,8 +74,11 @@ Link& Router::link(VolumeId volume) {
   }
   // Batches for any volume may carry guesses about that one.
   options.on_gone_back = std::bind_front(&Router::stop, this);
+  options.promotion = &promotion_;
+  options.on_promotion = std::bind_front(&Router::follow_promotion, this);
   Link& made = links_.try_emplace(volume, io_, std::move(options)).first->second;
   if (stopped_) made.stop(*stopped_);
+  if (has_lost_with_site_) made.leave_site(true);
   return made;
 }
 
@@ -275,6 +278,34 @@ void Router::keep_open(const std::vector<Ino>& inos) {
 void Router::stop(const Error& why) {
   stopped_ = why;
   for (auto& [volume, link] : links_) link.stop(why);
+}
+
+// A batch for one volume may follow from what the client has seen in another. So all the volumes
+// are judged at once, before any link greets the new site. A client that has yet to be welcomed has
+// told nobody anything, and each Welcome will say what its cache must forget.
+void Router::follow_promotion(const Promotion& promotion) {
+  const bool is_next = promotion.site == std::exchange(promotion_, promotion).site + 1;
+  if (sum(&Link::was_welcomed) == 0) return;
+  for (const auto& [volume, link] : links_) {
+    for (const LogPoint& point : link.seen())
+      has_lost_with_site_ |= !is_next || !promotion.has(volume, point.position);
+  }
+  log_warning("the standby has been promoted, and ",
+              has_lost_with_site_ ? "lacks changes" : "has all", " that this client has seen");
+  for (auto& [volume, link] : links_) link.leave_site(has_lost_with_site_);
+  if (!has_lost_with_site_) return;
+  if (options_.on_lost_with_site) return options_.on_lost_with_site(promotion);
+  stop({EIO, "the standby has been promoted, and lacks changes that this client has seen"});
+}
+
+std::vector<StandbyProgress> Router::standby_progress() const {
+  std::vector<StandbyProgress> all;
+  for (const auto& [volume, link] : links_) {
+    if (!link.was_welcomed()) continue;
+    StandbyProgress& own = all.emplace_back(uint32_t(volume), 0, link.at_standby());
+    for (const LogPoint& point : link.seen()) own.seen = std::max(own.seen, point.position);
+  }
+  return all;
 }
 
 std::map<VolumeId, LogPoints> Router::seen() const {

@@ -7,6 +7,7 @@
 #include "client/link/batch_router.h"
 #include "client/link/link.h"
 #include "client/link/listed_handles.h"
+#include "wire/protocol/status.h"
 
 namespace ahead::client {
 
@@ -50,6 +51,8 @@ class Router {
   void stop(const Error& why);
 
   std::map<VolumeId, LogPoints> seen() const;
+  SiteNumber site() const { return promotion_.site; }
+  std::vector<StandbyProgress> standby_progress() const;
 
   // Over all the links. A volume that is down is no trouble while nothing waits for it.
   std::string trouble() const;
@@ -99,9 +102,12 @@ class Router {
   // This client may reach two groups that cannot reach each other, so that no link has any trouble.
   Status note_unreachable(StreamId stream, std::optional<VolumeId> volume);
   std::vector<std::string> known_servers() const;
+  void follow_promotion(const Promotion& promotion);
 
   asio::io_context& io_;
   Link::Options options_;
+  Promotion promotion_;  // of the latest site that it has heard of
+  bool has_lost_with_site_ = false;
   std::map<VolumeId, Link> links_;
   std::optional<Error> stopped_;
   std::map<Ino, Junction> junctions_;  // by the volume's root

@@ -3,28 +3,13 @@
 #include <mutex>
 
 #include "base/log.h"
-#include "wire/protocol/by_inode.h"
+#include "client/cache/cached_paths.h"
 
 namespace ahead::client {
 namespace {
 
 std::mutex source_mutex;
 std::function<std::vector<UnplacedWait>(uid_t)> the_source;
-
-std::string cached_path_of(Ino ino, const Index& index) {
-  std::string path;
-  while (ino != Ino::root && path.size() < kMaxPath) {
-    const Ino folder = index.home_of(ino);
-    std::string name;
-    index.for_each_name(folder, [&](const NameFact& fact) {
-      if (fact.ino == ino) name = fact.name;
-    });
-    if (name.empty()) return concat("/", kByInodeFolder, "/", uint64_t(ino), path);
-    path.insert(0, "/" + name);
-    ino = folder;
-  }
-  return path;
-}
 
 }  // namespace
 
@@ -37,8 +22,9 @@ std::vector<MountWait> mount_waits_of(uid_t user, const Index& index) {
   std::vector<UnplacedWait> found;
   if (const std::lock_guard lock(source_mutex); the_source) found = the_source(user);
   std::vector<MountWait> waits;
+  CachedPaths paths(index);
   for (auto& [ino, wait] : found) {
-    const std::string path = cached_path_of(ino, index);
+    const std::string path = paths.of(ino);
     wait.file = wait.file.empty() && !path.empty() ? path : concat(path, "/", wait.file);
     waits.push_back(std::move(wait));
   }

@@ -208,6 +208,7 @@ Result<Snapshot> Lender::lend(ServerId borrower) {
   if (!store_ || !store_->latest().sound()) return Error{EAGAIN, "its own store is not sound"};
   take_back(borrower);
   const std::string folder = folder_of(borrower);
+  AHEAD_TRY(make_folder(folder_));
   AHEAD_TRY(store_->checkpoint(folder));
   const auto names = list_folder(folder);
   AHEAD_TRY(names);

@@ -14,6 +14,7 @@ class Lender {
  public:
   explicit Lender(std::string folder) : folder_(std::move(folder)) {}
 
+  const std::string& folder() const { return folder_; }
   // Null before the store is closed. What is already lent stays readable.
   void set_store(Store* store);
 

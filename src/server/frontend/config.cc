@@ -17,11 +17,19 @@ void ServerConfig::read(ConfigFile& file) {
   file.read("orphan_grace", orphan_grace);
   file.read("sweep_every", sweep_every);
   file.read("directory_refresh", directory_refresh);
+  file.read_size("standby_log", standby_log);
   file.read("root_owner", root_owner);
   file.read("root_group", root_group);
   file.read("group", group);
   file.read("group_identity", group_identity);
   file.read("known_servers", known_servers);
+  if (file.has("standby")) {
+    file.require("standby.id", standby.emplace().id);
+    file.require("standby.main", standby->main);
+    file.read("standby.discover_servers", standby->discovers);
+    if (standby->main.empty() || !std::ranges::all_of(standby->main, Address::is_valid))
+      file.reject("standby.main", "must list servers of the main site, each as \"host:port\"");
+  }
   if (group < kFirstGroup) file.reject("group", "must be at least 1");
   if (group != kFirstGroup && known_servers.empty()) {
     file.reject("known_servers", "must list some servers of group 1");

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <string>
 #include <thread>
 
@@ -30,11 +31,20 @@ struct ServerConfig {
   std::chrono::nanoseconds orphan_grace = std::chrono::minutes(10);
   std::chrono::nanoseconds sweep_every = std::chrono::minutes(10);
   std::chrono::nanoseconds directory_refresh = std::chrono::seconds(20);
+  uint64_t standby_log = 64 * kGiB;  // of each volume
   uint32_t root_owner = ::geteuid();
   uint32_t root_group = ::getegid();
   GroupId group = kFirstGroup;
   uint64_t group_identity = 0;             // see GroupEntry
   std::vector<std::string> known_servers;  // "host:port" of some that have the table of volumes
+
+  // The [standby] table, which `ahead standby add` writes. It stays after a promotion.
+  struct Standby {
+    uint32_t id = 0;                // this server's number
+    std::vector<std::string> main;  // "host:port" of the main site's servers
+    bool discovers = true;          // off where those are tunnels, which must not be bypassed
+  };
+  std::optional<Standby> standby;
 
   // These are not in the file. Each volume in a process has a copy of the rest, with its own
   // `listen` and `data`.

@@ -101,6 +101,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   SessionId session_{};
   std::shared_ptr<void> following_;  // the user's entry in the directory
   bool awaits_identity_ = false;     // from the directory; nothing is read until then
+  bool has_shown_writ_ = false;      // checking one takes long
   bool welcomed_ = false;
   std::atomic<bool> closed_ = false;
   Clock::time_point vouched_;  // when the sequencer last heard from it

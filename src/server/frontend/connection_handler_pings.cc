@@ -6,16 +6,24 @@ namespace ahead::server {
 
 void ConnectionHandler::pong(const Ping& ping, Time held) {
   awaiting_news_.reset();
+  if (!ping.writ.empty() && !std::exchange(has_shown_writ_, true))
+    services_.directory.hear_of_later_site(ping.writ);
   const Standing standing = services_.standing();
   Pong pong{.sent = ping.sent, .now = wall_time().count(), .held = held};
   pong.retired_servers = services_.tls->retired_servers();
+  if (const auto known = services_.directory.table(); known->sites) {
+    if (known->site() > ping.site) pong.promotion = known->sites->promotion;
+    if (const auto cut = services_.directory.at_standby(services_.config.volume))
+      pong.at_standby = cut->position;
+  }
   static const std::string congestion_control = available_congestion_control();
   if (!tolerates_loss(congestion_control)) pong.slow_congestion_control = congestion_control;
   const std::string_view why_closed = services_.directory.why_closed(services_.config.volume);
   if (standing.sequencer && !why_closed.empty() && !caller_->is_server) {
     pong.reason = why_closed;
   } else if (standing.sequencer) {
-    pong.epoch = epoch_for_clients(services_.config.generation, standing.sequencer->epoch());
+    pong.epoch =
+        epoch_for_clients(standing.site, services_.config.generation, standing.sequencer->epoch());
     pong.is_full = standing.sequencer->is_full();
     // The sequencer's thread set `own_version` before the Welcome, and never changes it.
     if (welcomed_) pong.version = std::min(caller_->own_version, standing.version);

@@ -34,6 +34,17 @@ class Directory {
   // "host:port" of this group's servers that answer. Empty for a single server.
   virtual std::vector<std::string> members() const { return {}; }
 
+  // Only while there is a standby. Its newest complete cut has the volume's log up to there, and
+  // all that was saved before that time of day. Both are 0 until the standby has said.
+  struct AtStandby {
+    uint64_t position = 0;
+    Time time = 0;
+    std::optional<uint64_t> noted;  // an earlier such position, which this server's disk has
+  };
+  virtual std::optional<AtStandby> at_standby(VolumeId) const { return std::nullopt; }
+  // A client says that a later site serves the share. If that is so, this server ends.
+  virtual void hear_of_later_site(const std::string& /*writ*/) const {}
+
   // Addresses to dial, of which one is the volume's sequencer. They change when it moves.
   std::vector<std::string> servers_of(VolumeId volume) const {
     std::vector<std::string> servers = table()->servers_of(volume);

@@ -76,10 +76,10 @@ struct Monitor::Exchange {
 };
 
 Result<std::unique_ptr<Monitor>> Monitor::open(asio::io_context& io, const std::string& address,
-                                               Services& services) {
+                                               Pages pages) {
   auto acceptor = listen_on(io.get_executor(), address);
   AHEAD_TRY(acceptor);
-  std::unique_ptr<Monitor> monitor(new Monitor(std::move(*acceptor), services));
+  std::unique_ptr<Monitor> monitor(new Monitor(std::move(*acceptor), std::move(pages)));
   monitor->accept();
   return monitor;
 }
@@ -127,35 +127,51 @@ void Monitor::serve(const std::shared_ptr<Exchange>& exchange) {
 }
 
 std::string Monitor::respond(std::string_view request) const {
-  if (request.starts_with("GET /metrics ")) return http("200 OK", metrics());
+  if (request.starts_with("GET /metrics ")) return http("200 OK", pages_.metrics());
   if (!request.starts_with("GET /health ")) return http("404 Not Found", "/metrics, /health\n");
-  constexpr std::string_view kUnwell = "503 Service Unavailable";
-  if (services_.directory.has_hung_disk()) return http(kUnwell, "its disk hangs\n");
-  const auto [sequencer, guidance, is_frozen, version] = services_.standing();
-  if (!services_.store.latest().sound()) return http(kUnwell, "the store is damaged\n");
-  for (const VolumeStatus& volume : services_.directory.hosted()) {
-    if (volume.is_lost)
-      return http(kUnwell, concat("volume ", static_cast<uint32_t>(volume.id), " is lost\n"));
-    if (volume.is_closed) return http(kUnwell, volume.trouble + "\n");
-  }
-  if (sequencer) return http("200 OK", "sequencer\n");
-  if (guidance.sequencer.empty()) return http(kUnwell, guidance.trouble + "\n");
-  if (!services_.directory.votes()) return http(kUnwell, "it has no vote in its group\n");
-  return http("200 OK", "following " + guidance.sequencer + "\n");
+  const auto [is_well, state] = pages_.health();
+  return http(is_well ? "200 OK" : "503 Service Unavailable", state + "\n");
 }
 
-std::string Monitor::metrics() const {
+Monitor::Pages Monitor::pages_of(Services& services) {
+  return {[&services] { return metrics(services); }, [&services] { return health(services); }};
+}
+
+std::string Monitor::describe_standby(Time cut_at) {
+  const Time lag = std::max<Time>(wall_time().count() - cut_at, 0);
+  return concat(
+      "# HELP ahead_standby_lag_seconds The age of the standby's newest complete cut.\n"
+      "# TYPE ahead_standby_lag_seconds gauge\nahead_standby_lag_seconds ",
+      cut_at == 0 ? "+Inf" : std::to_string(lag / 1e9), "\n");
+}
+
+Monitor::Health Monitor::health(const Services& services) {
+  if (services.directory.has_hung_disk()) return {false, "its disk hangs"};
+  const auto [sequencer, guidance, is_frozen, version, site] = services.standing();
+  if (!services.store.latest().sound()) return {false, "the store is damaged"};
+  for (const VolumeStatus& volume : services.directory.hosted()) {
+    if (volume.is_lost)
+      return {false, concat("volume ", static_cast<uint32_t>(volume.id), " is lost")};
+    if (volume.is_closed) return {false, volume.trouble};
+  }
+  if (sequencer) return {true, "sequencer"};
+  if (guidance.sequencer.empty()) return {false, guidance.trouble};
+  if (!services.directory.votes()) return {false, "it has no vote in its group"};
+  return {true, "following " + guidance.sequencer};
+}
+
+std::string Monitor::metrics(const Services& services) {
   std::string text;
   const auto add = [&](std::string_view name, auto value, std::string_view help) {
     text += concat("# HELP ahead_", name, " ", help, "\n# TYPE ahead_", name,
                    name.ends_with("_total") ? " counter" : " gauge", "\nahead_", name, " ",
                    std::to_string(value), "\n");
   };
-  const Counters& count = services_.counters;
-  const Store& store = services_.store;
+  const Counters& count = services.counters;
+  const Store& store = services.store;
   const Space space = store.space();
-  add("sequencer", services_.standing().sequencer ? 1 : 0, "Whether this server is the sequencer.");
-  add("votes", services_.directory.votes() ? 1 : 0,
+  add("sequencer", services.standing().sequencer ? 1 : 0, "Whether this server is the sequencer.");
+  add("votes", services.directory.votes() ? 1 : 0,
       "Whether it counts towards its group's majority.");
   add("connections", +count.connections, "Open connections from clients.");
   add("unanswered_bytes", +count.unanswered_bytes, "Messages received and not yet answered.");
@@ -201,8 +217,10 @@ std::string Monitor::metrics() const {
   add("chunk_bytes", store.chunk_bytes(), "Content on disk, garbage included.");
   add("disk_free_bytes", space.free_bytes, "Room on the store's disk.");
   add("inodes", space.inodes, "An estimate of the number of files and folders.");
-  return text + describe_volumes(services_.directory.hosted()) +
-         describe_table(*services_.directory.table()) + describe_stages();
+  if (const auto cut = services.directory.at_standby(VolumeId::root))
+    text += describe_standby(cut->time);
+  return text + describe_volumes(services.directory.hosted()) +
+         describe_table(*services.directory.table()) + describe_stages();
 }
 
 }  // namespace ahead::server

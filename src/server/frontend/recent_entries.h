@@ -11,38 +11,40 @@ namespace ahead::server {
 
 // The end of a volume's log, kept in memory while the volume moves. Servers of the next group copy
 // the store, and then follow the log from here, so that next to nothing is left to copy once the
-// volume is frozen. Safe on any thread.
+// volume is frozen. A standby that keeps up is fed from here too. Safe on any thread.
 class RecentEntries {
  public:
-  void keep(bool wanted) {
+  void keep(uint64_t most_bytes) {
     const std::lock_guard lock(mutex_);
-    wanted_ = wanted;
-    if (!wanted) drop_down_to(0);
+    drop_down_to(most_bytes_ = most_bytes);
   }
 
   // Before the store shows them.
   void add(Position first, std::span<const std::string> entries) {
     const std::lock_guard lock(mutex_);
-    if (!wanted_) return;
+    if (most_bytes_ == 0) return;
     if (entries_.empty()) first_ = first;
     for (const std::string& entry : entries) bytes_ += entries_.emplace_back(entry).size();
-    drop_down_to(kMovingLogBytes);
+    drop_down_to(most_bytes_);
   }
 
-  // For a position that the store has passed.
-  Result<std::vector<std::string>> after(Position position) const {
+  void drop_through(Position position) {
+    const std::lock_guard lock(mutex_);
+    for (; !entries_.empty() && first_ <= position; entries_.pop_front(), first_++)
+      bytes_ -= entries_.front().size();
+  }
+
+  // For a position that the store has passed. It gives at least one.
+  Result<std::vector<std::string>> after(Position position, size_t most_bytes) const {
     const std::lock_guard lock(mutex_);
     if (position + 1 < first_ || position + 1 >= first_ + entries_.size()) {
       return Error{ESTALE, "it no longer has that part of the log"};
-    }
-    if (entries_[position + 1 - first_].size() > kMaxMessageBytes - kKiB) {
-      return Error{ESTALE, "the next entry is too large for a message"};
     }
     std::vector<std::string> some;
     size_t bytes = 0;
     for (auto at = entries_.begin() + (position + 1 - first_); at != entries_.end(); ++at) {
       bytes += at->size();
-      if (bytes > kBatchTargetBytes && !some.empty()) break;
+      if (bytes > most_bytes && !some.empty()) break;
       some.push_back(*at);
     }
     return some;
@@ -54,7 +56,7 @@ class RecentEntries {
   }
 
   mutable std::mutex mutex_;
-  bool wanted_ = false;
+  uint64_t most_bytes_ = 0;
   Position first_ = 0;
   std::deque<std::string> entries_;
   uint64_t bytes_ = 0;

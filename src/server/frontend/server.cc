@@ -28,6 +28,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// A standby that is further behind reads the log's disk.
+constexpr uint64_t kRecentForStandbyBytes = 64 * kMiB;
+
 // A thread that serves some of the connections.
 struct Loop {
   struct Context : asio::io_context {
@@ -129,7 +132,7 @@ class RunningServer final : public Server, private LogListener {
     AHEAD_TRY(listener);
     listener_ = std::move(*listener);
     if (!config_.metrics.empty()) {
-      auto monitor = Monitor::open(loops_[0].io, config_.metrics, services_);
+      auto monitor = Monitor::open(loops_[0].io, config_.metrics, Monitor::pages_of(services_));
       AHEAD_TRY(monitor);
       monitor_ = std::move(*monitor);
     }
@@ -137,7 +140,7 @@ class RunningServer final : public Server, private LogListener {
     version_ = store_.latest().get(share_key()).value_or(ShareRow{}).cluster_version();
     note_table();
     log_.start(store_.applied(), *this);
-    upkeep_.emplace(store_, log_, config_.sweep_every);
+    upkeep_.emplace(store_, std::bind_front(&Log::release, &log_), config_.sweep_every);
     return {};
   }
 
@@ -192,7 +195,9 @@ class RunningServer final : public Server, private LogListener {
     const VolumeEntry* const entry = table->find(config_.volume);
     // Once the volume has gone elsewhere, nothing may thaw it here.
     if (!entry || entry->generation != config_.generation) return;
-    recent_.keep(entry->moving_to != 0);
+    is_moving_ = entry->moving_to != 0;
+    recent_.keep(is_moving_ ? kMovingLogBytes : table->has_standby() ? kRecentForStandbyBytes : 0);
+    note_standby();
     const std::lock_guard lock(office_mutex_);
     table_freeze_ = std::max<uint32_t>(table_freeze_, entry->freeze);
     resume_if_thawed();
@@ -227,7 +232,9 @@ class RunningServer final : public Server, private LogListener {
     const auto at_hand = [&]() -> Result<std::vector<std::string>> {
       const Position applied = store_.applied();
       if (position >= applied) return std::vector<std::string>();
-      auto entries = recent_.after(position);
+      auto entries = recent_.after(position, kBatchTargetBytes);
+      if (entries && entries->front().size() > kMaxMessageBytes - kKiB)
+        return Error{ESTALE, "the next entry is too large for a message"};
       // A copy that got ahead of this store would pass for one of a lost history, and begin again.
       if (entries && position + entries->size() > applied) entries->resize(applied - position);
       return entries;
@@ -241,6 +248,43 @@ class RunningServer final : public Server, private LogListener {
     if (is_current.wait_for(1s) != std::future_status::ready || !is_current.get())
       return Error{EAGAIN, "that server is behind"};
     return at_hand();
+  }
+
+  Result<std::vector<std::string>> read_log(Position after, size_t bytes) override {
+    const Position applied = store_.applied();
+    if (after >= applied) return std::vector<std::string>();
+    auto entries = recent_.after(after, bytes);
+    if (!entries) entries = log_.read(after, bytes);
+    if (entries && after + entries->size() > applied) entries->resize(applied - after);
+    return entries;
+  }
+
+  // The log forgets what it is to keep when the server ends. So it is told only of a position that
+  // a restart will find again.
+  void note_standby() override {
+    const auto standby = directory_.at_standby(config_.volume);
+    if (standby && !is_moving_) recent_.drop_through(standby->position);
+    const std::lock_guard lock(keeping_);
+    if (!standby && kept_after_) log_.keep_after(UINT64_MAX, 0);
+    if (!standby) return kept_after_.reset();
+    const Position wanted = standby->noted.value_or(kept_after_.value_or(store_.applied()));
+    if (!kept_after_ || wanted > *kept_after_)
+      log_.keep_after(kept_after_.emplace(wanted), config_.standby_log);
+  }
+
+  // A log that the standby has fallen out of keeps nothing more for it.
+  void expect_copy() override {
+    const std::lock_guard lock(keeping_);
+    const auto next = kept_after_ ? log_.read(*kept_after_, 1) : Error{ESTALE};
+    if (!next && next.error().code == ESTALE)
+      log_.keep_after(kept_after_.emplace(store_.applied()), config_.standby_log);
+  }
+
+  void hang_up_on_users() override {
+    const std::lock_guard lock(mutex_);
+    for (const auto& handler : handlers_) {
+      if (!handler->peer().is_server()) handler->close();
+    }
   }
 
   void pause(PauseId pause, OnCut done) override {
@@ -290,7 +334,7 @@ class RunningServer final : public Server, private LogListener {
 
   Standing standing() {
     std::lock_guard lock(mutex_);
-    return {standing_.sequencer, standing_.guidance, is_frozen(), version_};
+    return {standing_.sequencer, standing_.guidance, is_frozen(), version_, standing_.site};
   }
 
   bool is_frozen() const { return frozen_by_ >= table_freeze_; }
@@ -435,6 +479,7 @@ class RunningServer final : public Server, private LogListener {
         return std::max(guess.value_or(0), directory_.highest_lease());
       };
     }
+    options.site = options.table ? options.table->site() : directory_.table()->site();
     options.has_other_volumes = [this] { return directory_.table()->volumes.size() > 1; };
     if (clock_) options.knows_the_time = [clock = clock_] { return clock->was_told(); };
     options.send_to_volume = std::bind_front(&VolumeLinks::send, links);
@@ -457,7 +502,7 @@ class RunningServer final : public Server, private LogListener {
     volume_links_ = links;
     // Unless this is the log's own thread, its first entry may have committed already, untold.
     sequencer->committed(store_.applied());
-    standing_ = {std::move(sequencer)};
+    standing_ = {.sequencer = std::move(sequencer), .site = options.site};
     for (const auto& handler : handlers_) handler->sequencer_started();
     log_info(
         config_.volume == VolumeId::root ? "ready" : concat("volume ", uint32_t(config_.volume)),
@@ -496,6 +541,9 @@ class RunningServer final : public Server, private LogListener {
                      tls_,     clock_};
 
   RecentEntries recent_;
+  std::atomic<bool> is_moving_ = false;
+  std::mutex keeping_;
+  std::optional<Position> kept_after_;  // for a standby
   std::atomic<uint64_t> highest_lease_ = 0;
   std::atomic<FormatVersion> version_ = 0;
 

@@ -42,6 +42,13 @@ class Server {
   virtual Result<Position> freeze(uint32_t number) = 0;
   virtual Result<std::vector<std::string>> entries_after(Position position) = 0;
 
+  // For a standby: see volumes/main_site.h. The first is like entries_after(), but reads the log's
+  // disk if need be, and never waits for other servers to say that it has all.
+  virtual Result<std::vector<std::string>> read_log(Position after, size_t bytes) = 0;
+  virtual void note_standby() = 0;  // whenever Directory::at_standby() has changed
+  virtual void expect_copy() = 0;   // it will want the entries that follow
+  virtual void hang_up_on_users() = 0;
+
   // For cuts: see volumes/cutter.h. These do not wait. `done` is called on any thread, or dropped
   // if this server is not the sequencer, or ceases to be it.
   using OnCut = std::function<void(VolumeAtCut)>;

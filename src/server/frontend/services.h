@@ -21,6 +21,7 @@ struct Standing {
   Guidance guidance;
   bool is_frozen = false;     // for a move, so that the volume may be served elsewhere by now
   FormatVersion version = 0;  // the cluster's, as the log has saved it
+  SiteNumber site = 0;        // the sequencer's
 };
 
 // What a server's connections share.

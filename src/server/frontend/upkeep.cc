@@ -30,8 +30,8 @@ Clock::time_point repair(Store& store, const std::atomic<bool>& stop) {
 
 }  // namespace
 
-Upkeep::Upkeep(Store& store, Log& log, std::chrono::nanoseconds sweep_every)
-    : flusher_([this, &store, &log] { keep_flushing(store, log); }),
+Upkeep::Upkeep(Store& store, Release release, std::chrono::nanoseconds sweep_every)
+    : flusher_([this, &store, release = std::move(release)] { keep_flushing(store, release); }),
       sweeper_([this, &store, sweep_every] { keep_sweeping(store, sweep_every); }),
       scrubber_([this, &store, sweep_every] { keep_scrubbing(store, sweep_every); }) {}
 
@@ -46,7 +46,7 @@ bool Upkeep::rest(std::chrono::nanoseconds time) {
   return !changed_.wait_for(lock, time, [this] { return stopping_.load(); });
 }
 
-void Upkeep::keep_flushing(Store& store, Log& log) {
+void Upkeep::keep_flushing(Store& store, const Release& release) {
   uint64_t flushed_bytes = 0, revocations = 0;
   for (Clock::time_point flushed = Clock::now(); rest(100ms);) {
     audit_log().report_omissions();
@@ -61,7 +61,7 @@ void Upkeep::keep_flushing(Store& store, Log& log) {
     flushed = Clock::now();
     const auto durable = store.flush();
     if (!durable) return;
-    log.release(*durable);
+    release(*durable);
   }
 }
 

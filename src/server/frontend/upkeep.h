@@ -21,11 +21,14 @@ struct SweepSigns {
 // that the log can be trimmed, and sweeps dead chunks. It also scrubs the packs.
 class Upkeep {
  public:
-  Upkeep(Store& store, Log& log, std::chrono::nanoseconds sweep_every);
+  // `release` is told up to where the store is durable.
+  using Release = std::function<void(Position)>;
+
+  Upkeep(Store& store, Release release, std::chrono::nanoseconds sweep_every);
   ~Upkeep();
 
  private:
-  void keep_flushing(Store& store, Log& log);
+  void keep_flushing(Store& store, const Release& release);
   void keep_sweeping(Store& store, std::chrono::nanoseconds every);
   void keep_scrubbing(Store& store, std::chrono::nanoseconds every);
   // False once it is time to stop.

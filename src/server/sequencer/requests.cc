@@ -31,6 +31,7 @@ bool Sequencer::answers(const Request& request) {
          std::holds_alternative<TellOfCloses>(request.question) ||
          std::holds_alternative<ManageVolumes>(request.question) ||
          std::holds_alternative<TellHostRoll>(request.question) ||
+         std::holds_alternative<ReportLosses>(request.question) ||
          std::holds_alternative<Revoke>(request.question) || is_roots_order(request.question);
 }
 
@@ -108,6 +109,8 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   }
   if (options_.volume != VolumeId::root) return {.id = id, .error = EINVAL};
   if (const auto* told = std::get_if<TellHostRoll>(&question)) return keep_roll(caller, id, *told);
+  if (const auto* report = std::get_if<ReportLosses>(&question))
+    return note_losses(caller, id, report->losses);
   number_leases_.skip_past(options_.highest_lease());
   const std::optional<Ino> lease = number_leases_.grant(caller.user.uid, now_);
   if (!lease) return {.id = id, .error = ENOSPC};
@@ -212,6 +215,22 @@ Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) 
   row = RevokedRow{std::max(order.generation, row ? row->generation : 0)};
   state_.keep();
   last_revocation_ = state_.open_position();
+  return {.id = id};
+}
+
+// A report about an earlier promotion is of no use any more.
+Reply Sequencer::note_losses(const Caller& caller, uint64_t id, Losses losses) {
+  if (losses.site == 0 || losses.site != options_.site) return {.id = id};
+  losses.uid = caller.user.uid;
+  const Losses* const known = state_.find(losses_key(losses.uid));
+  if (known && known->site == losses.site) {
+    std::ranges::copy(known->paths, std::back_inserter(losses.paths));
+    losses.has_more |= known->has_more;
+  }
+  tidy(losses);
+  if (known && *known == losses) return {.id = id};
+  state_.change(losses_key(caller.user.uid)) = std::move(losses);
+  state_.keep();
   return {.id = id};
 }
 

@@ -227,7 +227,7 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   caller->own_version = hello.version;
   return Welcome{
       .cluster = share->cluster,
-      .epoch = epoch_for_clients(options_.generation, options_.epoch),
+      .epoch = epoch_for_clients(options_.site, options_.generation, options_.epoch),
       .user = caller->user,
       .root = shows_root ? judged_for(caller->user, *root) : Inode{.ino = root_of(options_.volume)},
       .lock_lease = options_.lock_lease,

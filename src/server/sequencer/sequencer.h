@@ -16,9 +16,10 @@
 
 namespace ahead::server {
 
-// An epoch is a revision in one group's etcd, and clients must see it rise across a move too.
-constexpr uint64_t epoch_for_clients(uint32_t generation, Epoch epoch) {
-  return uint64_t{generation} << 44 | static_cast<uint64_t>(epoch);
+// An epoch is a revision in one group's etcd, and clients must see it rise across a move and a
+// promotion too.
+constexpr uint64_t epoch_for_clients(SiteNumber site, uint32_t generation, Epoch epoch) {
+  return uint64_t{site} << kSiteShift | uint64_t{generation} << 44 | static_cast<uint64_t>(epoch);
 }
 
 // One term of office: judges batches in one order, and appends what passes to the log. It has no
@@ -54,8 +55,9 @@ class Sequencer {
     Time orphan_grace = 0;
     VolumeId volume{};
     uint32_t generation = 0;  // see VolumeEntry
-    TermId term{};            // random; without one it logs none
-    FoundingId founding{};    // of its log
+    SiteNumber site = 0;
+    TermId term{};          // random; without one it logs none
+    FoundingId founding{};  // of its log
     // What other servers know, and the root volume will have lost if it has gone back in time.
     std::optional<VolumeTable> table;
     std::function<std::shared_ptr<const VolumeTable>()> newest_table = [] { return nullptr; };
@@ -239,6 +241,7 @@ class Sequencer {
   Reply note_reads(const Caller& caller, uint64_t id, const ReportReads& report);
   Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
   Reply keep_roll(const Caller& caller, uint64_t id, const TellHostRoll& told);
+  Reply note_losses(const Caller& caller, uint64_t id, Losses losses);
   void note_read(const Caller& caller, Reach& reach, const PastRead& read, StreamId reader,
                  Facts* facts);
   // Returns the entry that the answer waits for.
@@ -307,7 +310,7 @@ class Sequencer {
   std::map<uint32_t, std::deque<std::function<bool()>>> deferred_tests_;
   WallTurns wall_turns_;
   Backdating backdating_{timestamps_, options_.volume,
-                         epoch_for_clients(options_.generation, options_.epoch)};
+                         epoch_for_clients(options_.site, options_.generation, options_.epoch)};
   NumberLeases number_leases_{state_};
   Snapshots snapshots_{state_, root_of(options_.volume),
                        std::bind_front(&Sequencer::announce, this)};

@@ -25,6 +25,7 @@ enum class Table : char {
   changed_inodes = 'G',  // this and snapshot_marks are explained in difference.h
   lineage = 'H',
   old_inodes = 'I',  // the old_ tables are explained in history.h
+  losses = 'L',      // from version 13 on
   old_names = 'N',
   snapshot_plan = 'P',
   numbers_taken = 'R',
@@ -441,6 +442,7 @@ inline Revoke revocation_in(std::string_view key, std::string_view value) {
 inline Key<HostRoll> host_roll_key(uint64_t daemon, std::string_view host) {
   return {Table::host_rolls, daemon, host};
 }
+inline Key<Losses> losses_key(uint32_t uid) { return {Table::losses, uid}; }
 // Of the lease that holds this inode or stream number.
 inline Key<LeaseRow> lease_key(uint64_t number) { return {Table::leases, number / kLeaseInos}; }
 inline Key<NumbersTakenRow> numbers_taken_key(uint32_t uid) { return {Table::numbers_taken, uid}; }

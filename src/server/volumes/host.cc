@@ -83,6 +83,9 @@ Status Host::run(std::stop_token stop) {
   std::jthread walls(std::bind_front(&Host::keep_walls, this));
   std::jthread ghosts(std::bind_front(&Host::keep_ghosts_true, this));
   std::jthread schedules(std::bind_front(&Host::keep_schedules, this));
+  std::jthread fence;
+  if (premises_.config.standby)
+    fence = std::jthread(std::bind_front(&MainSite::keep_halting_former_site, &site_));
   const Status kept = keep_residents(stop);
 
   ending_.request_stop();
@@ -116,6 +119,7 @@ Status Host::open() {
             " is empty: is its disk mounted? To start afresh, as for a restore, create the file '",
             cluster::kFoundFile, "' in it")};
   }
+  AHEAD_TRY(site_.open());
   AHEAD_TRY(claim_volumes_folder(config.data));
   if (premises_.cluster) AHEAD_TRY(cluster::prepare_new_founding(config.data, *premises_.cluster));
   if (premises_.cluster && may_found) AHEAD_TRY(take_over_from_single_server());
@@ -128,6 +132,7 @@ Status Host::open() {
     if (!table) log_warning(table.error().message, ", so it waits for another server's");
   }
   table_at_start_ = table();
+  AHEAD_TRY(site_.check_is_not_superseded());
   if (config.group != kFirstGroup) ask_for_missed_revocations();
   AHEAD_TRY(failure_);
   if (!premises_.cluster) return {};
@@ -246,7 +251,21 @@ bool Host::awaits_revocations() const {
   return (inquiry_.is_founding() && !has_logged_founding_) || store_awaits_revocations_;
 }
 
+// A client dials these only when it finds no sequencer, and so finds a standby that is promoted.
+std::vector<std::string> Host::members() const {
+  std::vector<std::string> all =
+      premises_.node ? premises_.node->client_addresses_heard() : std::vector<std::string>();
+  const auto known = table();
+  if (!known->sites) return all;
+  for (const GroupEntry& group : known->sites->standby) {
+    if (group.id == premises_.config.group)
+      std::ranges::copy(group.servers, std::back_inserter(all));
+  }
+  return all;
+}
+
 std::string_view Host::why_closed(VolumeId volume) const {
+  if (site_.is_closed()) return "its site is handing the share over to the standby";
   if (awaits_revocations())
     return "it has been founded again, and admits no user until `ahead user list` has been run";
   // Its disk may be empty or old, and not show that the others are waiting for that.
@@ -308,6 +327,7 @@ bool Host::can_start_another(const Residents& present) {
 void Host::remove_obsolete(const VolumeTable& table) {
   const Residents present = residents();
   for (const auto& [name, resident] : present) resident->lender().take_back_abandoned();
+  base_->lender().take_back_abandoned();
   const auto names = list_folder(folder_);
   for (const std::string& name : names ? *names : std::vector<std::string>()) {
     uint32_t id = 0, generation = 0;
@@ -424,6 +444,8 @@ void Host::adopt(const VolumeTable& table) {
   if (premises_.cluster) is_of_this_founding.reset();
   if (premises_.node) is_of_this_founding = premises_.node->started_in_this_founding();
   const std::lock_guard lock(mutex_);
+  // Another site's table names other servers, and another history, whatever its version.
+  if (table.sites && table_->version > 0 && table.site() != table_->site()) return;
   if (table.version == table_->version) {
     VolumeTable whole = *table_;
     whole.restore_dropped(table);

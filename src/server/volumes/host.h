@@ -16,6 +16,7 @@
 #include <condition_variable>
 
 #include "server/volumes/inquiry.h"
+#include "server/volumes/main_site.h"
 #include "server/volumes/resident.h"
 
 namespace ahead::server::volumes {
@@ -44,8 +45,12 @@ class Host final : private Directory {
   bool has_hung_disk() const override {
     return premises_.node && premises_.node->report().has_hung_disk;
   }
-  std::vector<std::string> members() const override {
-    return premises_.node ? premises_.node->client_addresses_heard() : std::vector<std::string>();
+  std::vector<std::string> members() const override;
+  std::optional<AtStandby> at_standby(VolumeId volume) const override {
+    return site_.at_standby(volume);
+  }
+  void hear_of_later_site(const std::string& writ) const override {
+    std::ignore = site_.halt(writ);
   }
   Residents residents() const;
   std::shared_ptr<const Resident> find_resident(VolumeId volume) const;
@@ -70,6 +75,8 @@ class Host final : private Directory {
   bool is_served(VolumeId volume) const;
   Result<std::string> control(const std::string& name, const cluster::PeerCall& call);
 
+  Result<std::string> feed(const std::string& name, const cluster::PeerCall& call);
+
   // These are in host_cuts.cc.
   void each_server(const std::function<void(VolumeId, Server&)>& visit) const;
   std::vector<VolumeAtCut> pause(const cluster::PauseVolumes& order);
@@ -83,6 +90,7 @@ class Host final : private Directory {
   std::mutex cutting_;
   const std::string folder_ = premises_.config.data + "/volumes";
   std::shared_ptr<Resident> base_;
+  mutable MainSite site_{premises_, stop_, std::bind_front(&Host::each_server, this)};
   Inquiry inquiry_{premises_, [this](const VolumeTable& table) { adopt(table); },
                    std::bind_front(&Host::find_resident, this)};
   std::shared_ptr<const VolumeTable> table_at_start_;  // as its disk had it

@@ -1,6 +1,7 @@
 // What a server answers at its control address.
 #include "base/log.h"
 #include "server/volumes/host.h"
+#include "server/volumes/log_part.h"
 
 namespace ahead::server::volumes {
 namespace {
@@ -77,6 +78,37 @@ Status check_is_readable_at(FormatVersion version, const Resident& volume) {
 
 }  // namespace
 
+// A standby copies a volume that has no root too, since a cut has that like any other.
+Result<std::string> Host::feed(const std::string& name, const cluster::PeerCall& call) {
+  const Residents present = residents();
+  std::shared_ptr<Resident> volume;
+  for (const auto& [folder, resident] : present) {
+    if (resident->role() == Resident::Role::serving && name == cluster::feed_of(resident->volume()))
+      volume = resident;
+  }
+  if (name == cluster::feed_of(VolumeId::root) && premises_.config.group == kFirstGroup) {
+    const std::lock_guard lock(mutex_);
+    volume = base_;
+  }
+  if (!volume || !table()->has_standby()) return Error{EAGAIN, "it does not hold the volume"};
+  if (const auto* get = std::get_if<cluster::GetLog>(&call.request)) {
+    return encoded(volume->with_server([&](Server& server, Store& store) {
+      const LineageRow lineage = store.latest().get(lineage_key()).value_or(LineageRow{});
+      return read_log_part(*get, lineage, store.applied(),
+                           std::bind_front(&Server::read_log, &server));
+    }));
+  }
+  if (const auto* ask = std::get_if<cluster::LendSnapshot>(&call.request)) {
+    AHEAD_TRY(check_is_readable_at(call.version, *volume));
+    if (!volume->has_whole_log()) return Error{EAGAIN, "that server is behind"};
+    AHEAD_TRY(volume->with_server([](Server& server, Store&) {
+      return server.note_table(), server.expect_copy(), Status();
+    }));
+    return encoded(volume->lender().lend(ask->borrower));
+  }
+  return std::visit([&](const auto& asked) { return serve(*volume, asked); }, call.request);
+}
+
 Result<std::string> Host::control(const std::string& name, const cluster::PeerCall& call) {
   const cluster::PeerRequest& request = call.request;
   if (const auto* exchange = std::get_if<cluster::ExchangeTables>(&request)) {
@@ -85,6 +117,8 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerCa
     const auto own = table();
     return encode(own->version > exchange->known ? *own : VolumeTable{.version = own->version});
   }
+  if (name.starts_with(cluster::kFeedPrefix)) return feed(name, call);
+  if (auto answer = site_.answer(request)) return *std::move(answer);
   if (std::holds_alternative<cluster::AskVolumes>(request)) return encode(hosted());
   if (const auto* wish = std::get_if<cluster::TakeCut>(&request)) return encoded(take_cut(*wish));
   if (const auto* order = std::get_if<cluster::PauseVolumes>(&request))

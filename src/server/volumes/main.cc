@@ -6,6 +6,8 @@
 #include "base/program.h"
 #include "base/threads.h"
 #include "server/volumes/host.h"
+#include "server/volumes/standby/promotion.h"
+#include "server/volumes/standby/standby.h"
 
 // For jemalloc. Freed memory is soon wanted again, and taking it back from the kernel is slow.
 // Each thread keeps spare blocks as large as the buffer that TLS takes for every read.
@@ -47,13 +49,20 @@ Status serve(const std::string& path) {
   std::optional<cluster::ClusterConfig> peers;
   if (file->has("cluster")) peers.emplace().read(*file);
   AHEAD_TRY(file->finish());
+  if (peers) cluster::Node::prepare();
+  const std::stop_token stop = stop_at_signal();
+  if (config.standby) {
+    using namespace volumes::standby;
+    if (!is_promoted(config)) AHEAD_TRY(stand_by(config, stop));
+    if (stop.stop_requested()) return {};
+    AHEAD_TRY(take_up_promotion(config, peers));
+  }
   auto tls = Tls::load(config.credentials);
   AHEAD_TRY(tls);
   if (!(*tls)->self().is_server()) {
     return Error{EINVAL, config.credentials + " holds a user's credentials, not a server's"};
   }
-  if (peers) cluster::Node::prepare();
-  return volumes::Host(config, peers, *tls).run(stop_at_signal());
+  return volumes::Host(config, peers, *tls).run(stop);
 }
 
 }  // namespace

@@ -8,6 +8,23 @@
 #include "wire/net/audit.h"
 
 namespace ahead::server::volumes {
+namespace {
+
+template <class... Kinds>
+bool is_any_of(const cluster::PeerRequest& request) {
+  return (std::holds_alternative<Kinds>(request) || ...);
+}
+
+// What a standby's server may ask, of either site. Whatever a later release adds is refused until
+// it is listed.
+bool only_reads(const cluster::PeerRequest& request) {
+  using namespace cluster;
+  if (const auto* exchange = std::get_if<ExchangeTables>(&request)) return !exchange->offered;
+  return is_any_of<AskSite, AskCut, TellCuts, GetLog, GetChunk, LendSnapshot, ReadSnapshot,
+                   ReturnSnapshot>(request);
+}
+
+}  // namespace
 
 Reception::~Reception() {
   listener_.reset();
@@ -37,7 +54,7 @@ Status Reception::open() {
 Connection::Handlers Reception::greet(const std::shared_ptr<Connection>& connection) {
   const std::string address = "/" + connection->route(), control = control_address_of("");
   if (address.starts_with(control)) {
-    if (!connection->peer().is_server()) {
+    if (!connection->peer().is_server() && !connection->peer().follows) {
       audit(*connection, AuditEvent::refusal, "was cut off: the control address is for servers");
       connection->close();
       return {};
@@ -62,7 +79,9 @@ void Reception::on_call(const std::shared_ptr<Connection>& connection, std::stri
   asio::post(workers_, [this, connection, name = std::move(name), message = std::move(message)] {
     const auto call = decode<cluster::PeerCall>(message);
     if (!call) return connection->close();
-    Result<std::string> answer = services_.control(name, *call);
+    Result<std::string> answer = connection->peer().is_server() || only_reads(call->request)
+                                     ? services_.control(name, *call)
+                                     : Error{EACCES, "a standby's credentials may only read"};
     const cluster::PeerReply reply{call->id, answer ? 0 : answer.error().code ?: EIO,
                                    answer ? std::move(*answer) : answer.error().message};
     connection->send(encode(reply), reply.body.size() > kKiB ? Lane::bulk : Lane::urgent);
@@ -89,12 +108,16 @@ void Reception::on_stray(Connection& connection, const std::string& message) {
   const auto table = premises_.directory.table();
   const VolumeEntry* const entry = table->find(volume);
   if (!entry) pong.reason = Pong::kNoSuchVolume;
-  if (entry && entry->group != premises_.config.group) {
+  if (!services_.main_site.empty()) {
+    pong.reason = "it is a standby";
+    pong.elsewhere = services_.main_site;
+  } else if (entry && entry->group != premises_.config.group) {
     pong.reason = concat("the volume is on group ", entry->group);
     pong.elsewhere = table->servers_of(volume);
   } else if (entry && !premises_.directory.why_closed(volume).empty()) {
     pong.reason = premises_.directory.why_closed(volume);
   }
+  if (table->site() > ping->site) pong.promotion = table->sites->promotion;
   connection.send(encode(ToClient{std::move(pong)}));
 }
 

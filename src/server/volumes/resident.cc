@@ -1,22 +1,10 @@
 #include "server/volumes/resident.h"
 
-#include <unistd.h>
-
 #include "base/durable.h"
 #include "base/log.h"
+#include "server/volumes/arrival.h"
 
 namespace ahead::server::volumes {
-namespace {
-
-using namespace std::chrono_literals;
-using cluster::rest;
-
-// The last flush is part of the users' pause, so little is left for it.
-constexpr uint64_t kArrivalFlushBytes = 8 * kMiB;
-// A server that has had everything within this time would have the rest at once.
-constexpr auto kCloseBehind = 250ms;
-
-}  // namespace
 
 Resident::Resident(const Premises& premises, const VolumeEntry& entry, Role role)
     : premises_(premises),
@@ -26,6 +14,8 @@ Resident::Resident(const Premises& premises, const VolumeEntry& entry, Role role
       folder_(role == Role::base
                   ? premises.config.data
                   : premises.config.data + "/volumes/" + name_of(entry.id, generation_)),
+      lender_(role == Role::base ? cluster::place_near_store(folder_ + "/store", folder_, "lent")
+                                 : folder_ + "/lent"),
       progress_{.id = entry.id,
                 .generation = generation_,
                 .is_arriving = role == Role::arriving,
@@ -71,6 +61,7 @@ Status Resident::serve(std::stop_token stop) {
                              std::bind_front(&Resident::announce, this)};
   ServerConfig& config = instance.config;
   if (role_ == Role::base) {
+    AHEAD_TRY(remove_tree(lender_.folder()));
     // In a later group it holds an empty share, which no client may take for the root volume.
     if (config.group != kFirstGroup) config.listen += "/group";
     if (!premises_.node) return cluster::serve_alone(instance, stop);
@@ -117,172 +108,15 @@ void Resident::announce(Server* server, Store* store) {
   if (server) server->note_table();  // in case it has changed since the server looked
 }
 
-// Nothing here ends the server: a move that cannot go on says why, and can be given up.
 Status Resident::arrive(std::stop_token stop) {
-  cluster::Caller caller(premises_.tls);
-  const std::string folder = folder_ + "/store";
-  // The servers of this group begin with different ones of that group.
-  size_t copies = static_cast<uint64_t>(premises_.tls->self().serial), follows = copies + 1;
-  const auto next_source = [&](size_t& turn) {
-    const std::vector<std::string> all = sources();
-    return all.empty() ? "" : all[turn++ % all.size()];
+  const auto report = [this](const VolumeStatus& now) {
+    const std::lock_guard lock(mutex_);
+    progress_.applied = now.applied;
+    progress_.durable = now.durable;
+    progress_.trouble = now.trouble;
   };
-  while (const auto doubt = doubt_of_disk()) {
-    say(*doubt);
-    if (!rest(stop, 100ms)) return {};
-  }
-  bool has_store = ::access(folder.c_str(), F_OK) == 0;
-  for (; !stop.stop_requested(); has_store = !has_store) {
-    if (!has_store) {
-      say("it is copying the store");
-      for (Status copied; !(copied = copy_store(caller, next_source(copies), stop));) {
-        say("it cannot copy the store: " + copied.error().message);
-        if (!rest(stop, copied.error().code == ENOSPC ? 5s : 200ms)) return {};
-      }
-      continue;
-    }
-    const auto store = Store::open(folder, premises_.config.store_cache_bytes());
-    if (!store) {
-      say(store.error().message);
-      rest(stop, 1s);
-      continue;
-    }
-    is_verified_ = false;
-    (*store)->mend_from(std::bind_front(&Resident::ask_sources_for, this));
-    const std::jthread verifier([&](std::stop_token ending) { verify_copy(**store, ending); });
-    // Copying again takes long, so every source is asked first.
-    for (size_t refusals = 0; refusals < sources().size() && (*store)->latest().sound();) {
-      const Status followed = follow(caller, next_source(follows), **store, stop);
-      if (followed) return {};
-      say("it cannot follow the log: " + followed.error().message);
-      refusals += followed.error().code == ESTALE;
-      if (!rest(stop, followed.error().code == ENOSPC ? 1s : 20ms)) return {};
-    }
-    if ((*store)->latest().sound()) continue;
-    say("its copy is damaged, and no server that answers can mend it: see `ahead fsck`");
-    rest(stop, 5s);
-  }
+  Arrival(premises_, entry_, folder_, report).run(stop);
   return {};
-}
-
-// A single server has the only copy, which must not lie beneath the mount point of a missing disk.
-std::optional<std::string> Resident::doubt_of_disk() const {
-  if (premises_.node) return std::nullopt;
-  const auto table = premises_.directory.table();
-  const std::vector<VolumeStatus> hosted = premises_.directory.hosted();
-  for (const VolumeEntry& own : table->volumes) {
-    if (own.id == VolumeId::root || own.group != premises_.config.group || !own.is_attached)
-      continue;
-    const auto status = std::ranges::find(hosted, own.id, &VolumeStatus::id);
-    if (status == hosted.end() || !status->is_sequencer) return "it has yet to open /" + own.path;
-    if (status->is_lost)
-      return "its disk may not be mounted, since /" + own.path + " is lost: mend that first";
-  }
-  return std::nullopt;
-}
-
-// The sources delete their copies after the move, so this one counts only once it has been read
-// through. That takes long, and the log must be followed meanwhile.
-void Resident::verify_copy(Store& store, std::stop_token stop) {
-  std::atomic<bool> gives_up = false;
-  const std::stop_callback on_stop(stop, [&] { gives_up = true; });
-  do {
-    is_verified_ = verify(store, gives_up, std::bind_front(&Store::mend, &store)) && store.flush();
-  } while (!is_verified_ && store.latest().sound() && rest(stop, 1s));
-}
-
-std::optional<std::string> Resident::ask_sources_for(const Hash& hash) const {
-  cluster::Caller caller(premises_.tls);
-  for (auto& bytes : caller.ask_all(sources(), cluster::GetChunk{hash}, 5s)) {
-    if (bytes) return std::move(*bytes);
-  }
-  return std::nullopt;
-}
-
-// A store is replaced only if it lacks entries or is damaged, and only once another has arrived.
-Status Resident::copy_store(cluster::Caller& caller, const std::string& source,
-                            std::stop_token stop) {
-  const std::string folder = folder_ + "/store", incoming = folder_ + "/incoming",
-                    outdated = folder_ + "/outdated";
-  const auto table = premises_.directory.table();
-  const auto told = caller.ask_all({source}, cluster::ExchangeTables{table->version, *table}, 2s);
-  AHEAD_TRY(told[0]);
-  const cluster::Loan loan{
-      .lender = caller.link_to(source),
-      .borrower =
-          static_cast<cluster::ServerId>(static_cast<uint64_t>(premises_.tls->self().serial)),
-      .is_worth_waiting =
-          [&] {
-            return bool(caller.ask_all({source}, cluster::ExchangeTables{UINT64_MAX}, 2s)[0]);
-          },
-      .make_room = [&](uint64_t bytes) { return check_room(bytes); },
-      .short_round = 1s};
-  AHEAD_TRY(cluster::borrow_store(loan, incoming, stop));
-  return cluster::supersede_store(folder, outdated, incoming);
-}
-
-// The volumes that are served here need the reserve: a store that cannot flush ends the server.
-Status Resident::check_room(uint64_t bytes) const {
-  if (!is_nearly_full(folder_, bytes)) return {};
-  return Error{ENOSPC, "its disk has too little room"};
-}
-
-Status Resident::follow(cluster::Caller& caller, const std::string& source, Store& store,
-                        std::stop_token stop) {
-  Position durable = 0;
-  uint64_t flushed_bytes = 0;
-  Clock::time_point had_all;
-  for (bool must_flush = true; !stop.stop_requested(); must_flush = false) {
-    const cluster::GetEntries question{store.applied(), store.point().term};
-    const auto entries = std::move(caller.ask_all({source}, question, 2s)[0]);
-    if (!store.latest().sound()) return Error{EIO, "its copy is damaged"};
-    AHEAD_TRY(entries);
-    uint64_t bytes = 0;
-    for (const std::string& entry : *entries) bytes += entry.size();
-    if (!entries->empty()) {
-      AHEAD_TRY(check_room(bytes));
-      AHEAD_TRY(store.apply(store.applied() + 1, *entries, [&](const Entry& entry) {
-        must_flush |= entry.rows.size() == 1 && table_of(entry.rows[0].key) == Table::freeze;
-      }));
-    }
-    if (must_flush || store.bytes_applied() > flushed_bytes + kArrivalFlushBytes) {
-      flushed_bytes = store.bytes_applied();
-      const auto flushed = store.flush();
-      AHEAD_TRY(flushed);
-      durable = *flushed;
-    }
-    // Under load there is always a little more, so an answer that is not full counts as all.
-    if (bytes < kBatchTargetBytes / 2) had_all = Clock::now();
-    const bool can_serve = !premises_.node || premises_.node->votes();
-    // A server of an older release may be down just now, and could never open this store.
-    const FormatVersion needed =
-        store.latest().get(share_key()).value_or(ShareRow{}).cluster_version();
-    const FormatVersion common = premises_.node ? premises_.node->report().cluster_version : needed;
-    {
-      const std::lock_guard lock(mutex_);
-      progress_.applied = store.applied();
-      progress_.durable = is_verified_ && needed <= common ? durable : 0;
-      progress_.trouble = !can_serve        ? "it has no vote in its group"
-                          : needed > common ? concat("its group is still at version ", common)
-                          : !is_verified_   ? "it is checking its copy"
-                          : Clock::now() > had_all + kCloseBehind ? "it is catching up with the log"
-                                                                  : "";
-    }
-    if (entries->empty()) rest(stop, 5ms);
-  }
-  return {};
-}
-
-std::vector<std::string> Resident::sources() const {
-  return control_addresses(premises_.directory.table()->servers_of(entry_.id),
-                           name_of(entry_.id, entry_.generation));
-}
-
-void Resident::say(const std::string& trouble) {
-  const std::lock_guard lock(mutex_);
-  progress_.durable = 0;  // until follow() says otherwise
-  if (std::exchange(progress_.trouble, trouble) == trouble) return;
-  log_info("volume /", entry_.path, " is moving here: ", trouble);
 }
 
 }  // namespace ahead::server::volumes

@@ -57,30 +57,19 @@ class Resident {
   void announce(Server* server, Store* store);
 
   Status arrive(std::stop_token stop);
-  std::optional<std::string> doubt_of_disk() const;
-  Status copy_store(cluster::Caller& caller, const std::string& source, std::stop_token stop);
-  // Returns the source's error: ESTALE if it no longer has the entries that this store lacks.
-  Status follow(cluster::Caller& caller, const std::string& source, Store& store,
-                std::stop_token stop);
-  void verify_copy(Store& store, std::stop_token stop);
-  std::optional<std::string> ask_sources_for(const Hash& hash) const;
-  Status check_room(uint64_t bytes) const;
-  std::vector<std::string> sources() const;
-  void say(const std::string& trouble);
 
   const Premises& premises_;
   const VolumeEntry entry_;  // as it was when this began
   const Role role_;
   const uint32_t generation_;
   const std::string folder_;
-  cluster::Lender lender_{folder_ + "/lent"};
+  cluster::Lender lender_;
 
   mutable std::shared_mutex mutex_;
   Server* server_ = nullptr;
   Store* store_ = nullptr;
   cluster::Node* node_ = nullptr;
-  VolumeStatus progress_;                  // what status() says while there is no server
-  std::atomic<bool> is_verified_ = false;  // an arrival's store
+  VolumeStatus progress_;  // what status() says while there is no server
   std::atomic<bool> has_ended_ = false;
   std::jthread thread_;
 };

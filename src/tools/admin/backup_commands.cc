@@ -267,7 +267,7 @@ Result<std::vector<Revoke>> revocations_to_repeat(const Arguments& arguments,
   AHEAD_TRY(made);
   for (const auto& [group, ids] : *made) {
     for (const ServerId id : ids) {
-      const std::string address = concat(arguments.text("DIR"), "/addresses/", id);
+      const std::string address = concat(serving_folder(arguments.text("DIR")), "/addresses/", id);
       if (id != 0 && ::access(address.c_str(), F_OK) != 0 && errno == ENOENT) servers.insert(id);
     }
   }

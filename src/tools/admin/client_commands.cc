@@ -1,4 +1,5 @@
-// `ahead status`, `top` and `warm`.
+// `ahead status`, `top`, `sync` and `warm`.
+#include <fcntl.h>
 #include <sys/ioctl.h>
 
 #include <filesystem>
@@ -123,6 +124,39 @@ Status warm(const Arguments& arguments) {
   return {};
 }
 
+// The daemon has seen each change of its own by the time that it is saved.
+Status await_standby(const MountEntry& mount, Clock::duration patience) {
+  const auto then = ask_status(mount);
+  AHEAD_TRY(then);
+  for (const auto end = Clock::now() + patience;; std::this_thread::sleep_for(100ms)) {
+    const auto now = ask_status(mount);
+    AHEAD_TRY(now);
+    if (now->site != then->site) return Error{ESTALE, "the standby has been promoted meanwhile"};
+    const auto has_arrived = [&](const StandbyProgress& wanted) {
+      const auto own = std::ranges::find(now->standby, wanted.volume, &StandbyProgress::volume);
+      return own != now->standby.end() && own->at_standby >= wanted.seen;
+    };
+    if (!then->standby.empty() && std::ranges::all_of(then->standby, has_arrived)) return {};
+    const auto has_standby = [](const StandbyProgress& one) { return one.at_standby.has_value(); };
+    // A client hears of a new standby with its next ping.
+    if (std::ranges::none_of(now->standby, has_standby) && Clock::now() > end - patience + 3s)
+      return Error{ENOENT, "it is saved, but the share has no standby"};
+    if (Clock::now() > end)
+      return Error{ETIMEDOUT, "it is saved, but the standby does not have it yet"};
+  }
+}
+
+Status sync(const Arguments& arguments) {
+  const auto patience = arguments.duration("--patience");
+  AHEAD_TRY(patience);
+  const auto mount = choose_mount(arguments);
+  AHEAD_TRY(mount);
+  const auto root = open_file(mount->point, O_RDONLY | O_DIRECTORY);
+  AHEAD_TRY(root);
+  if (::syncfs(root->get()) != 0) return system_error(mount->point);
+  return arguments.has("--standby") ? await_standby(*mount, *patience) : Status();
+}
+
 }  // namespace
 
 Result<ClientStatus> ask_status(const MountEntry& mount) {
@@ -140,6 +174,12 @@ std::vector<Command> client_commands() {
        "Show the status, and keep it up to date",
        {mount, {"--every TIME", "How often", "1s"}},
        top},
+      {"sync",
+       "Wait until all that this client has written is saved",
+       {mount,
+        {"--standby", "And until the standby has it too"},
+        {"--patience TIME", "How long to wait for the standby", "5m"}},
+       sync},
       {"warm", "Fetch files into the cache", {{"PATH...", "A file or folder on the share"}}, warm},
   };
 }

@@ -30,32 +30,9 @@ using namespace std::chrono_literals;
 using namespace server::cluster;
 using server::Position;
 
-constexpr uint16_t kDefaultClientPort = 7440;
 constexpr std::string_view kHowToStart =
     "There, run `ahead setup` on it as root, which puts it in /var/lib/aheadfs and starts it.\n"
     "Or keep the folder anywhere, and run `ahead server --config server.toml` in it.\n";
-
-// From "host" or "host:port", with the port for clients. The one for peers comes next.
-Result<std::string> peer_address_for(const std::string& word) {
-  const bool has_port = word.find(':') != word.npos && !word.ends_with(']');
-  auto address = Address::parse(has_port ? word : concat(word, ":", kDefaultClientPort));
-  if (address && address->port++ && is_peer_address(address->text()) &&
-      word.find_first_of("'\"/, \n") == word.npos) {
-    return address->text();
-  }
-  return Error{EINVAL, "'" + word + "' is not HOST or HOST:PORT; an IPv6 address goes in brackets"};
-}
-
-Result<std::vector<std::string>> peer_addresses_for(const std::vector<std::string>& words) {
-  std::vector<std::string> addresses;
-  for (const std::string& word : words) {
-    const auto address = peer_address_for(word);
-    AHEAD_TRY(address);
-    if (std::ranges::count(addresses, *address)) return Error{EINVAL, word + " is given twice"};
-    addresses.push_back(*address);
-  }
-  return addresses;
-}
 
 // The lines of a server.toml that put it in a group other than the first.
 std::string group_settings(const VolumeTable& table, GroupId group) {
@@ -75,7 +52,7 @@ std::string group_settings(const VolumeTable& table, GroupId group) {
 // ever had stands alone, and has no use for etcd.
 Status write_server(const std::string& cluster, const Authority& authority, ServerId id,
                     const std::vector<std::string>& addresses, const std::string& settings = "") {
-  const std::string folder = concat(cluster, "/server-", id);
+  const std::string folder = concat(serving_folder(cluster), "/server-", id);
   Address address = *Address::parse(addresses[id - 1]);
   const auto credentials = authority.issue_server(id, {address.host});
   AHEAD_TRY(credentials);
@@ -83,8 +60,8 @@ Status write_server(const std::string& cluster, const Authority& authority, Serv
   AHEAD_TRY(credentials->save(folder + "/credentials"));
 
   address.port--;
-  AHEAD_TRY(make_folder(cluster + "/addresses"));
-  AHEAD_TRY(replace_file(concat(cluster, "/addresses/", id), address.text()));
+  AHEAD_TRY(make_folder(serving_folder(cluster) + "/addresses"));
+  AHEAD_TRY(replace_file(concat(serving_folder(cluster), "/addresses/", id), address.text()));
   std::string text =
       concat("listen = '", listening(address).text(), "'\n", "data = 'data'\n",
              "credentials = 'credentials'\nroot_owner = 0\nroot_group = 0\n", settings);
@@ -98,7 +75,7 @@ Status write_server(const std::string& cluster, const Authority& authority, Serv
 
 void say_where_to_copy(const std::string& cluster, ServerId id,
                        const std::vector<std::string>& addresses) {
-  std::cout << "Copy " << cluster << "/server-" << id << " to "
+  std::cout << "Copy " << serving_folder(cluster) << "/server-" << id << " to "
             << Address::parse(addresses[id - 1])->host << ".\n";
 }
 
@@ -264,8 +241,9 @@ Status add(const Arguments& arguments) {
   const auto turn = await_turn(arguments);
   AHEAD_TRY(turn);
   const std::string folder = arguments.text("DIR");
-  const auto address = peer_address_for(arguments.text("HOST"));
-  AHEAD_TRY(address);
+  const auto given = peer_addresses_for({arguments.text("HOST")});
+  AHEAD_TRY(given);
+  const std::string* const address = &given->front();
   const auto group = arguments.number("--group", kFirstGroup, UINT32_MAX);
   AHEAD_TRY(group);
   const auto authority = Authority::load(folder + "/authority");
@@ -353,7 +331,7 @@ Status remove(const Arguments& arguments) {
   AHEAD_TRY(is_itself);
   const auto left = survey.remove(id, false);
   AHEAD_TRY(left);
-  AHEAD_TRY(remove_tree(concat(arguments.text("DIR"), "/addresses/", id)));
+  AHEAD_TRY(remove_tree(concat(serving_folder(arguments.text("DIR")), "/addresses/", id)));
   if (!*is_itself) {
     const auto link = reach_as_administrator(arguments);
     const auto noted = link ? note_members(arguments, **link, place->group, *left) : link.error();
@@ -430,8 +408,9 @@ Status add_group(const Arguments& arguments) {
   for (ServerId id = *first; id <= addresses.size(); id++) {
     // Its server.toml comes last, and so shows that its folder is whole.
     if (!written.contains(id)) {
-      AHEAD_TRY(make_folder(concat(folder, "/server-", id, "/data")));
-      AHEAD_TRY(replace_file(concat(folder, "/server-", id, "/data/", kFoundFile), ""));
+      AHEAD_TRY(make_folder(concat(serving_folder(folder), "/server-", id, "/data")));
+      AHEAD_TRY(
+          replace_file(concat(serving_folder(folder), "/server-", id, "/data/", kFoundFile), ""));
       AHEAD_TRY(write_server(folder, *authority, id, addresses, group_settings(*table, added.id)));
     }
     say_where_to_copy(folder, id, addresses);
@@ -479,7 +458,7 @@ Status remove_group(const Arguments& arguments) {
     return {};
   }));
   for (const ServerId id : ids)
-    AHEAD_TRY(remove_tree(concat(arguments.text("DIR"), "/addresses/", id)));
+    AHEAD_TRY(remove_tree(concat(serving_folder(arguments.text("DIR")), "/addresses/", id)));
   if (ids.empty()) {
     for (const Revoke& order : roster->table().revocations) {
       if (order.is_of_server()) ids.insert(order.serial);

@@ -16,6 +16,7 @@ std::vector<Command> quota_commands();
 std::vector<Command> setup_commands();
 std::vector<Command> share_commands();
 std::vector<Command> snapshot_commands();
+std::vector<Command> standby_commands();
 std::vector<Command> user_commands();
 std::vector<Command> volume_commands();
 

@@ -40,6 +40,7 @@ int main(int argc, char** argv) {
   program.add(doctor_commands());
   program.add(cluster_commands());
   program.add(volume_commands());
+  program.add(standby_commands());
   program.add(user_commands());
   program.add(share_commands());
   program.add(backup_commands());

@@ -43,6 +43,9 @@ struct Kit {
       return Error{EINVAL, folder + " is the whole cluster's folder: name a server's, inside it"};
     Kit kit{.founds = exists(found_file_in(folder))};
     AHEAD_TRY(assign(kit.credentials, Credentials::load(folder + "/credentials")));
+    if (exists(folder + "/credentials/follower"))
+      AHEAD_TRY(
+          assign(kit.follower.emplace(), Credentials::load(folder + "/credentials/follower")));
     AHEAD_TRY(assign(kit.holder, kit.credentials.holder()));
     AHEAD_TRY(assign(kit.settings, read_file(kit.settings_in(folder))));
     AHEAD_TRY(check_has_no_data(folder));
@@ -73,6 +76,7 @@ struct Kit {
     AHEAD_TRY(check_has_no_data(place));
     AHEAD_TRY(make_folder(place));
     AHEAD_TRY(credentials.save(place + "/credentials"));
+    if (follower) AHEAD_TRY(follower->save(place + "/credentials/follower"));
     if (holder.is_server()) AHEAD_TRY(make_folder(place + "/data"));
     if (founds) AHEAD_TRY(replace_file(found_file_in(place), ""));
     return replace_file(settings_in(place), settings);
@@ -82,6 +86,7 @@ struct Kit {
   Principal holder;
   std::string settings;
   bool founds = false;
+  std::optional<Credentials> follower;  // of a standby's server
 };
 
 Status run_program(std::vector<std::string> words) {

@@ -92,12 +92,6 @@ void warn_of_other_identities(const std::vector<Issued>& issued, const Revocatio
   }
 }
 
-// Both may have come back from a backup, and not know of later generations. Those were times too.
-Generation generation_after(Generation in_folder, Generation at_servers) {
-  const auto now = static_cast<Generation>(wall_time() / std::chrono::seconds(1));
-  return std::max({in_folder, at_servers, now}) + 1;
-}
-
 Status order_everywhere(const Arguments& arguments, const Revoke& order) {
   const auto servers = reach_as_administrator(arguments);
   AHEAD_TRY(servers);
@@ -353,21 +347,13 @@ Status admit_users(client::DirectLink& root) {
 Status repeat_lost_revocations(const Arguments& arguments, const std::vector<Issued>& all,
                                const Revocations& known) {
   std::vector<Revoke> lost;
-  auto generations = read_generations(authority_of(arguments));
-  AHEAD_TRY(generations);
-  for (const auto& [name, generation] : *generations) {
-    if (generation > known.generation_of(name))
-      lost.push_back({.name = name, .generation = generation});
-  }
-  for (const Issued& one : all) {
-    if (one.revoked && !known.have_heard_of(one) && one.generation >= (*generations)[one.name])
-      lost.push_back({.serial = static_cast<uint64_t>(one.serial)});
-  }
-  const auto unlisted = read_unlisted_revocations(authority_of(arguments));
-  AHEAD_TRY(unlisted);
-  for (const Serial serial : *unlisted) {
-    if (!known.have_heard_of(serial)) lost.push_back({.serial = static_cast<uint64_t>(serial)});
-  }
+  AHEAD_TRY(assign(lost, revocations_noted_in(authority_of(arguments))));
+  std::erase_if(lost, [&](const Revoke& order) {
+    if (!order.name.empty()) return order.generation <= known.generation_of(order.name);
+    const auto issued = std::ranges::find(all, Serial{order.serial}, &Issued::serial);
+    return issued == all.end() ? known.have_heard_of(Serial{order.serial})
+                               : known.have_heard_of(*issued);
+  });
   if (lost.empty() && !known.are_awaited()) return {};
   const auto servers = reach_as_administrator(arguments);
   AHEAD_TRY(servers);

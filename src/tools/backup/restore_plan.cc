@@ -171,7 +171,8 @@ GroupEntry group_in_folder(const Arguments& arguments, GroupId id,
     const auto address = listed_address(arguments, concat(server));
     if (!address) continue;  // it has been removed
     group.servers.push_back(*address);
-    auto file = ConfigFile::open(concat(arguments.text("DIR"), "/server-", server, "/server.toml"));
+    auto file = ConfigFile::open(
+        concat(serving_folder(arguments.text("DIR")), "/server-", server, "/server.toml"));
     if (file) file->read("group_identity", group.identity);
   }
   return group;

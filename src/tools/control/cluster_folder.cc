@@ -15,6 +15,7 @@
 #include "base/log.h"
 #include "client/daemon/config.h"
 #include "fs/content/chunk.h"
+#include "server/cluster/peers/config.h"
 #include "tools/control/survey.h"
 #include "tools/control/volumes.h"
 #include "wire/net/address.h"
@@ -58,6 +59,28 @@ Result<std::vector<std::string>> addresses_known_to_server(const std::string& fo
   return servers;
 }
 
+constexpr uint16_t kDefaultClientPort = 7440;
+
+Result<std::string> peer_address_for(const std::string& word) {
+  const bool has_port = word.find(':') != word.npos && !word.ends_with(']');
+  auto address = Address::parse(has_port ? word : concat(word, ":", kDefaultClientPort));
+  if (address && address->port++ && server::cluster::is_peer_address(address->text()) &&
+      word.find_first_of("'\"/, \n") == word.npos) {
+    return address->text();
+  }
+  return Error{EINVAL, "'" + word + "' is not HOST or HOST:PORT; an IPv6 address goes in brackets"};
+}
+
+Result<std::string> address_in(const std::string& path) {
+  const auto text = read_file(path);
+  AHEAD_TRY(text);
+  std::string address;
+  std::istringstream(*text) >> address;
+  if (const auto parsed = Address::parse(address); !parsed)
+    return Error{EINVAL, path + ": " + parsed.error().message};
+  return address;
+}
+
 }  // namespace
 
 bool is_cluster_folder(const Arguments& arguments) {
@@ -84,15 +107,55 @@ std::string authority_of(const Arguments& arguments) {
   return arguments.text("DIR") + "/authority";
 }
 
-Result<std::string> listed_address(const Arguments& arguments, const std::string& number) {
-  const std::string path = concat(arguments.text("DIR"), "/addresses/", number);
-  const auto text = read_file(path);
+Result<std::vector<std::string>> peer_addresses_for(const std::vector<std::string>& words) {
+  std::vector<std::string> addresses;
+  for (const std::string& word : words) {
+    const auto address = peer_address_for(word);
+    AHEAD_TRY(address);
+    if (std::ranges::count(addresses, *address)) return Error{EINVAL, word + " is given twice"};
+    addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+std::string folder_of_site(const std::string& cluster, SiteNumber site) {
+  return site == 0   ? cluster
+         : site == 1 ? cluster + "/standby"
+                     : concat(cluster, "/standby-", site);
+}
+
+Result<SiteNumber> serving_site(const std::string& cluster) {
+  const auto text = read_file(cluster + "/serving-site");
+  if (!text && (text.error().code == ENOENT || text.error().code == ENOTDIR)) return SiteNumber{0};
   AHEAD_TRY(text);
-  std::string address;
-  std::istringstream(*text) >> address;
-  if (const auto parsed = Address::parse(address); !parsed)
-    return Error{EINVAL, path + ": " + parsed.error().message};
-  return address;
+  if (SiteNumber site = 0; std::istringstream(*text) >> site && site <= kLastSite) return site;
+  return Error{EINVAL, cluster + "/serving-site does not hold a site's number"};
+}
+
+Status set_serving_site(const std::string& cluster, SiteNumber site) {
+  return replace_file(cluster + "/serving-site", concat(site, "\n"));
+}
+
+std::string serving_folder(const std::string& cluster) {
+  const auto site = serving_site(cluster);
+  return site ? folder_of_site(cluster, *site) : cluster + "/serving-site";
+}
+
+Result<std::map<uint32_t, std::string>> addresses_in(const std::string& site_folder) {
+  const auto names = list_folder(site_folder + "/addresses/");
+  AHEAD_TRY(names);
+  std::map<uint32_t, std::string> addresses;
+  for (const std::string& name : *names) {
+    // An editor's backup is no server.
+    if (name.find_first_not_of("0123456789") != std::string::npos) continue;
+    AHEAD_TRY(assign(addresses[std::strtoul(name.c_str(), nullptr, 10)],
+                     address_in(concat(site_folder, "/addresses/", name))));
+  }
+  return addresses;
+}
+
+Result<std::string> listed_address(const Arguments& arguments, const std::string& number) {
+  return address_in(concat(serving_folder(arguments.text("DIR")), "/addresses/", number));
 }
 
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments) {
@@ -101,17 +164,15 @@ Result<std::vector<std::string>> client_addresses(const Arguments& arguments) {
     AHEAD_TRY(config);
     return config->servers;
   }
-  const std::string folder = arguments.text("DIR") + "/addresses/";
-  auto servers = list_folder(folder);
-  if (!servers && ::access((arguments.text("DIR") + "/server.toml").c_str(), F_OK) == 0)
-    return addresses_known_to_server(arguments.text("DIR"));
-  AHEAD_TRY(servers);
-  // An editor's backup is no server.
-  std::erase_if(*servers, [](const std::string& name) {
-    return name.find_first_not_of("0123456789") != std::string::npos;
-  });
-  std::ranges::sort(*servers);
-  for (std::string& server : *servers) AHEAD_TRY(assign(server, listed_address(arguments, server)));
+  AHEAD_TRY(serving_site(arguments.text("DIR")));
+  const std::string folder = serving_folder(arguments.text("DIR"));
+  if (::access((folder + "/addresses").c_str(), F_OK) != 0 &&
+      ::access((folder + "/server.toml").c_str(), F_OK) == 0)
+    return addresses_known_to_server(folder);
+  const auto listed = addresses_in(folder);
+  AHEAD_TRY(listed);
+  std::vector<std::string> servers;
+  for (const auto& [number, address] : *listed) servers.push_back(address);
   return servers;
 }
 
@@ -144,6 +205,7 @@ Result<std::shared_ptr<Tls>> strongest_tls(const std::string& folder) {
     auto file = ConfigFile::open(folder + "/" + place + "/server.toml");
     std::string credentials;
     if (file) file->read_path("credentials", credentials);
+    if (file && file->has("standby")) credentials += "/promoted";
     if (!credentials.empty()) return Tls::load(credentials);
   }
   return tls;

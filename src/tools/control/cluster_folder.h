@@ -20,6 +20,17 @@ Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_fold
 Result<std::shared_ptr<Tls>> strongest_tls(const std::string& folder);
 // Tells this cluster's authority from any other, also with a backup's credentials.
 Result<Hash> authority_fingerprint(const Arguments& arguments);
+// Each site has a folder in `cluster`, with its addresses/ and each server-N/. The first site's is
+// `cluster` itself. The serving one is the one that commands work on.
+std::string folder_of_site(const std::string& cluster, SiteNumber site);
+Result<SiteNumber> serving_site(const std::string& cluster);
+Status set_serving_site(const std::string& cluster, SiteNumber site);
+// If it cannot be told which that is, the path leads nowhere.
+std::string serving_folder(const std::string& cluster);
+// Where clients reach each server of the site with that folder, by its number.
+Result<std::map<uint32_t, std::string>> addresses_in(const std::string& site_folder);
+// From "host" or "host:port", with the port for clients. The one for peers comes next.
+Result<std::vector<std::string>> peer_addresses_for(const std::vector<std::string>& words);
 // Where clients reach that server, as the folder has it.
 Result<std::string> listed_address(const Arguments& arguments, const std::string& number);
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments);

@@ -84,6 +84,8 @@ Result<ServerId> Roster::first_unused() const {
   for (const Revoke& order : revocations_) {
     if (order.is_of_server()) last = std::max(last, static_cast<ServerId>(order.serial));
   }
+  for (const GroupEntry& group : table_.sites.value_or(Sites{}).standby)
+    last = std::max(last, group.numbers.back());
   return last + 1;
 }
 

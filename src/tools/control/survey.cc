@@ -17,7 +17,8 @@ std::string client_address_for(const std::string& peer_address) {
   return address.text();
 }
 
-Result<std::map<GroupId, std::set<ServerId>>> Survey::groups_in(const std::string& folder) {
+Result<std::map<GroupId, std::set<ServerId>>> Survey::groups_in(const std::string& cluster) {
+  const std::string folder = serving_folder(cluster);
   auto names = list_folder(folder);
   AHEAD_TRY(names);
   names->push_back(".");
@@ -30,12 +31,14 @@ Result<std::map<GroupId, std::set<ServerId>>> Survey::groups_in(const std::strin
         name.starts_with("server-") ? std::atoi(name.c_str() + std::strlen("server-")) : 0;
     file->read("group", group);
     file->read("cluster.id", id);
+    file->read("standby.id", id);
     groups[group].insert(id);
   }
   return groups;
 }
 
-Result<Survey> Survey::take(const std::string& folder, GroupId group) {
+Result<Survey> Survey::take(const std::string& cluster, GroupId group) {
+  const std::string folder = serving_folder(cluster);
   auto names = list_folder(folder);
   AHEAD_TRY(names);
   names->push_back(".");
@@ -53,9 +56,9 @@ Result<Survey> Survey::take(const std::string& folder, GroupId group) {
   if (addresses.empty()) {
     return Error{ENOENT, folder + " describes no cluster; for one server, use `ahead doctor`"};
   }
-  const auto tls = strongest_tls(folder);
+  const auto tls = strongest_tls(cluster);
   AHEAD_TRY(tls);
-  const auto groups = groups_in(folder);
+  const auto groups = groups_in(cluster);
   AHEAD_TRY(groups);
   std::set<ServerId> others;
   for (const auto& [other, ids] : *groups) {

@@ -183,9 +183,10 @@ Status await_forgotten_groups(const Arguments& arguments, client::DirectLink& ro
       const auto is_blank = have_nothing_to_tell(arguments, group, ids);
       AHEAD_TRY(is_blank);
       if (*is_blank) break;
-      const std::string why = concat(
-          "group 1 has forgotten group ", group, ", which may hold volumes: start that group, or ",
-          "if it is gone for good, delete its files in ", arguments.text("DIR"), "/addresses");
+      const std::string why = concat("group 1 has forgotten group ", group,
+                                     ", which may hold volumes: start that group, or ",
+                                     "if it is gone for good, delete its files in ",
+                                     serving_folder(arguments.text("DIR")), "/addresses");
       if (Clock::now() > end) return Error{ETIMEDOUT, why};
       if (tries == 10) std::cerr << "Waiting, since " << why << std::endl;
     }

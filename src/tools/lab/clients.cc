@@ -8,6 +8,7 @@
 #include "base/durable.h"
 #include "base/log.h"
 #include "base/program.h"
+#include "tools/control/standby.h"
 #include "wire/local/mount_table.h"
 #include "wire/local/temp_folder.h"
 #include "wire/protocol/local.h"

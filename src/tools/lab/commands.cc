@@ -8,10 +8,13 @@
 #include "tools/lab/clients.h"
 #include "tools/lab/load/command.h"
 #include "tools/lab/servers.h"
+#include "tools/lab/sites.h"
 #include "wire/trust/identity.h"
 
 namespace ahead::tools::lab {
 namespace {
+
+constexpr uint64_t kMostMbit = 1'000'000;
 
 Status down(const Lab& lab, const Arguments&) {
   Status outcome = kill_clients(lab);
@@ -33,12 +36,18 @@ Status populate(const Lab& lab, const Arguments& arguments) {
     }
   }
   AHEAD_TRY(act_on_servers(lab, *choose_servers(lab, "all"), "start"));
-  return announce_groups(lab);
+  AHEAD_TRY(announce_groups(lab));
+  if (!lab.has_second_site) return {};
+  const Time round_trip = arguments.duration("--standby-rtt")->count();
+  AHEAD_TRY(change_link(
+      lab, {kLinkBetweenSites, "", round_trip, *arguments.number("--standby-mbit", 0, kMostMbit)}));
+  return start_as_standby(lab, lab.second_site(), arguments.list("--set"));
 }
 
 Status up(const Arguments& arguments) {
   namespace stdfs = std::filesystem;
-  const auto servers = arguments.number("--servers", 1, kMaxServers);
+  const auto servers = arguments.number(
+      "--servers", 1, arguments.has("--standby-rtt") ? kMaxServersWithStandby : kMaxServers);
   AHEAD_TRY(servers);
   const auto groups = arguments.number("--groups", 1, *servers);
   AHEAD_TRY(groups);
@@ -46,6 +55,8 @@ Status up(const Arguments& arguments) {
   const auto owner = arguments.number("--owner", 0, INT32_MAX);
   AHEAD_TRY(owner);
   if (arguments.has("--peer-rtt")) AHEAD_TRY(arguments.duration("--peer-rtt"));
+  if (arguments.has("--standby-rtt")) AHEAD_TRY(arguments.duration("--standby-rtt"));
+  AHEAD_TRY(arguments.number("--standby-mbit", 0, kMostMbit));
   const std::string folder = arguments.text("DIR");
   std::error_code error;
   stdfs::create_directories(folder, error);
@@ -58,7 +69,8 @@ Status up(const Arguments& arguments) {
                 .network = claim->network,
                 .servers = static_cast<int>(*servers),
                 .groups = static_cast<int>(*groups),
-                .peers_relayed = arguments.has("--peer-rtt")};
+                .peers_relayed = arguments.has("--peer-rtt"),
+                .has_second_site = arguments.has("--standby-rtt")};
   AHEAD_TRY(lab.save());
   AHEAD_TRY(start_link_emulator(lab, std::move(*claim), static_cast<pid_t>(*owner)));
   Status outcome = populate(lab, arguments);
@@ -74,7 +86,7 @@ Result<LinkChange> read_speed(const Arguments& arguments) {
     change.round_trip = round_trip->count();
   }
   if (arguments.has("--mbit")) {
-    const auto mbit = arguments.number("--mbit", 0, 1'000'000);
+    const auto mbit = arguments.number("--mbit", 0, kMostMbit);
     AHEAD_TRY(mbit);
     change.mbit = *mbit;
   }
@@ -119,7 +131,9 @@ Status link(const Lab& lab, const Arguments& arguments) {
   return {};
 }
 
-Status server(const Lab& lab, const Arguments& arguments) {
+Status server(const Lab& named, const Arguments& arguments) {
+  Lab lab;
+  AHEAD_TRY(assign(lab, named.has_second_site ? serving_site_of(named) : named));
   const auto servers = choose_servers(lab, arguments.text("WHICH"));
   AHEAD_TRY(servers);
   if (arguments.text("ACTION") != "number") {
@@ -127,6 +141,11 @@ Status server(const Lab& lab, const Arguments& arguments) {
   }
   for (const int number : *servers) std::cout << number << '\n';
   return {};
+}
+
+Status site(const Lab& lab, const Arguments& arguments) {
+  return act_on_site(lab, arguments.text("SITE"), arguments.text("ACTION"),
+                     arguments.list("--set"));
 }
 
 Status daemon(const Lab& lab, const Arguments& arguments) {
@@ -173,6 +192,8 @@ std::vector<Command> lab_commands() {
         {"--servers N", "How many", "3"},
         {"--groups N", "Deal them, in order, into this many groups", "1"},
         {"--peer-rtt TIME", "Emulate the links between servers too, so that they can be cut"},
+        {"--standby-rtt TIME", "Start a standby site with the same groups too, that far away"},
+        {"--standby-mbit N", "The bandwidth between the sites, each way; 0 for no limit", "0"},
         {"--owner PID", "Take the lab down when this process ends", "0"},
         setting},
        up},
@@ -206,6 +227,15 @@ std::vector<Command> lab_commands() {
         which,
         {"ACTION", "kill, stop (SIGTERM), pause, resume, wipe, start, or number (print it)"}},
        in_lab(server)},
+      {"site",
+       "Act on all servers of a site, or on the link between the two",
+       {folder,
+        {"SITE", "main or standby, as they were when the lab was made"},
+        {"ACTION",
+         "A server's; cut or heal; or follow, which makes it the other's standby, with empty "
+         "disks"},
+        setting},
+       in_lab(site)},
       {"daemon",
        "Act on a client's daemon",
        {folder,

@@ -22,14 +22,21 @@ Result<Lab> Lab::open(const std::string& folder) {
   file->require("servers", lab.servers);
   file->read("groups", lab.groups);
   file->require("peers_relayed", lab.peers_relayed);
+  file->read("has_second_site", lab.has_second_site);
+  file->read("is_second_site", lab.is_second_site);
+  file->read("numbers_before", lab.numbers_before);
   AHEAD_TRY(file->finish());
   return lab;
 }
 
 Status Lab::save() const {
-  return write_toml(path("lab.toml"), {concat("network = '", network, "'"),
-                                       concat("servers = ", servers), concat("groups = ", groups),
-                                       concat("peers_relayed = ", std::boolalpha, peers_relayed)});
+  return write_toml(
+      path("lab.toml"),
+      {concat("network = '", network, "'"), concat("servers = ", servers),
+       concat("groups = ", groups), concat("peers_relayed = ", std::boolalpha, peers_relayed),
+       concat("has_second_site = ", std::boolalpha, has_second_site),
+       concat("is_second_site = ", std::boolalpha, is_second_site),
+       concat("numbers_before = ", numbers_before)});
 }
 
 std::vector<std::string> Lab::clients() const {
@@ -41,10 +48,12 @@ std::vector<std::string> Lab::clients() const {
   return *names;
 }
 
-std::string toml_list(const std::vector<std::string>& items) {
-  std::string text;
-  for (const std::string& item : items) text += concat(text.empty() ? "'" : ", '", item, "'");
-  return "[" + text + "]";
+Lab Lab::second_site() const {
+  return {.folder = path("standby"),
+          .network = network,
+          .servers = servers,
+          .groups = groups,
+          .is_second_site = true};
 }
 
 Status write_toml(const std::string& path, const std::vector<std::string>& lines) {

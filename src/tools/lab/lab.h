@@ -4,6 +4,7 @@
 //   authority/  addresses/           as from `ahead cluster init`, so `ahead user` works too
 //   emulator/                        the process that emulates the links
 //   server-N/  server.toml credentials/ data/ log pid
+//   standby/   lab.toml server-N/    the second site, if there is one
 //   NAME/      client.toml credentials/ state/ mnt/ log pid
 #pragma once
 
@@ -15,7 +16,7 @@
 
 namespace ahead::tools::lab {
 
-inline constexpr int kMaxServers = 99;
+inline constexpr int kMaxServers = 99, kMaxServersWithStandby = 50;
 
 // Each lab has loopback addresses of its own, so the ports are the same in all.
 inline constexpr uint16_t kClientPort = 17440, kMetricsPort = 17439;
@@ -27,6 +28,12 @@ struct Lab {
   int servers = 0;
   int groups = 1;              // the servers are dealt into them in order
   bool peers_relayed = false;  // the servers reach each other through the link emulator
+  bool has_second_site = false, is_second_site = false;
+  int numbers_before = 0;  // its servers have the numbers after that one in the cluster
+
+  // Either site of a lab is a Lab, but only the first has clients and the link emulator.
+  Lab second_site() const;
+  std::string top() const { return is_second_site ? folder.substr(0, folder.rfind('/')) : folder; }
 
   static Result<Lab> open(const std::string& folder);
   Status save() const;
@@ -41,17 +48,18 @@ struct Lab {
   }
 
   // Where a server listens, and where the other servers reach it.
-  std::string host(int server) const { return network + "." + std::to_string(server); }
+  std::string host(int server) const {
+    return network + "." + std::to_string(server + (is_second_site ? 200 : 0));
+  }
   std::string peer_host(int server) const { return host(peers_relayed ? server + 100 : server); }
 
-  Part link_emulator() const { return Part(path("emulator")); }
+  Part link_emulator() const { return Part(top() + "/emulator"); }
   Part server(int server) const { return Part(server_folder(server)); }
   Part client(const std::string& name) const { return Part(path(name)); }
   std::vector<std::string> clients() const;
 };
 
 // For the TOML files that a lab writes. Of two lines with one key, the later counts.
-std::string toml_list(const std::vector<std::string>& items);
 Status write_toml(const std::string& path, const std::vector<std::string>& lines);
 
 }  // namespace ahead::tools::lab

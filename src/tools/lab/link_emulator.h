@@ -22,7 +22,7 @@ struct LinkChange {
 };
 
 struct LinkState {
-  std::vector<std::string> entrances;  // where the client reaches each server
+  std::vector<std::string> entrances;  // where the client reaches each server, of each site in turn
   Time round_trip = 0;
   uint64_t mbit = 0;
   uint64_t bytes_up = 0;

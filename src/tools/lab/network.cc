@@ -44,8 +44,9 @@ Network::~Network() {
 LinkState Network::change(const LinkChange& change) {
   if (!links_.contains(change.name)) {
     Entry& entry = add_link(change.name, change.office);
-    for (int server = 1; server <= lab_.servers; server++) {
-      const Address target{lab_.host(server), kClientPort};
+    for (int place = 0; place < lab_.servers * (1 + lab_.has_second_site); place++) {
+      const Lab site = place < lab_.servers ? lab_ : lab_.second_site();
+      const Address target{site.host(1 + place % lab_.servers), kClientPort};
       auto relay = [&entry, target](Fd socket) { entry.link->relay(std::move(socket), target); };
       entry.entrances.push_back(listen({lab_.host(200), 0}, relay).text());
     }

@@ -7,7 +7,7 @@
 #include "base/log.h"
 #include "server/cluster/peers/caller.h"
 #include "server/cluster/peers/config.h"
-#include "tools/control/volumes.h"
+#include "tools/control/standby.h"
 
 namespace ahead::tools::lab {
 namespace {
@@ -28,13 +28,7 @@ Status create_server(const Lab& lab, int server, const Authority& authority,
   AHEAD_TRY(make_folder(lab.path("addresses")));
   AHEAD_TRY(replace_file(lab.path(concat("addresses/", server)), address));
 
-  std::vector<std::string> lines = {
-      concat("listen = '", address, "'"),
-      concat("metrics = '", lab.host(server), ":", kMetricsPort, "'"),
-      "data = 'data'",
-      "credentials = 'credentials'",
-  };
-  lines.insert(lines.end(), settings.begin(), settings.end());
+  std::vector<std::string> lines = common_settings(lab, server, settings);
   const int group = lab.group_of(server);
   if (group > 1) {
     std::vector<std::string> known;
@@ -78,7 +72,7 @@ Result<std::vector<server::cluster::Report>> survey(const Lab& lab, int group,
 }
 
 Result<std::shared_ptr<Tls>> peer_tls(const Lab& lab) {
-  const auto authority = Authority::load(lab.path("authority"));
+  const auto authority = Authority::load(lab.top() + "/authority");
   AHEAD_TRY(authority);
   const auto credentials = authority->issue_administrator();
   AHEAD_TRY(credentials);
@@ -100,9 +94,21 @@ bool is_settled(const std::vector<server::cluster::Report>& reports,
   return (able < own->membership.majority() || stuck) && !own->trouble.empty();
 }
 
+bool is_standing_by(const Lab& lab, int server) {
+  const std::string credentials = lab.server_folder(server) + "/credentials";
+  return ::access((credentials + "/follower").c_str(), F_OK) == 0 &&
+         ::access((credentials + "/promoted").c_str(), F_OK) != 0;
+}
+
 // After `late`, a cluster in which nobody votes is taken to be waiting for some other server.
 Status await_ready(const Lab& lab, int server, Clock::time_point late) {
   const Part part = lab.server(server);
+  if (is_standing_by(lab, server)) {
+    return part.await("stand by", kStartPatience, [&] {
+      return part.log_since_start().find("standing by") != std::string::npos ||
+             !is_standing_by(lab, server);
+    });
+  }
   if (lab.group_size() == 1) {
     return part.await("become ready", kStartPatience,
                       [&] { return part.log_since_start().find("ready: ") != std::string::npos; });
@@ -112,7 +118,7 @@ Status await_ready(const Lab& lab, int server, Clock::time_point late) {
   server::cluster::Caller caller(*tls);
   return part.await("get its vote", kStartPatience, [&] {
     const auto reports = survey(lab, lab.group_of(server), caller);
-    return reports && is_settled(*reports, server, Clock::now() > late);
+    return reports && is_settled(*reports, lab.numbers_before + server, Clock::now() > late);
   });
 }
 
@@ -129,14 +135,10 @@ Result<int> find_leader(const Lab& lab) {
         std::ranges::max_element(*reports, {}, [](const server::cluster::Report& report) {
           return std::pair(report.epoch, report.leading);
         });
-    if (newest != reports->end() && newest->leading) return static_cast<int>(newest->id);
+    if (newest != reports->end() && newest->leading)
+      return static_cast<int>(newest->id) - lab.numbers_before;
   }
   return Error{EAGAIN, "no server leads"};
-}
-
-// As the administrator's commands would be given them.
-Arguments arguments_for(const Lab& lab) {
-  return Arguments({{"DIR", {lab.folder}}, {"--patience", {"30s"}}});
 }
 
 Result<int> find_leader_of(const Lab& lab, const std::string& path) {
@@ -161,7 +163,11 @@ Status start(const Lab& lab, const std::vector<int>& servers) {
   }
   const auto late = Clock::now() + kElectionPatience;
   for (const int server : servers) {
-    if (!lab.server(server).is_paused()) AHEAD_TRY(await_ready(lab, server, late));
+    if (lab.server(server).is_paused()) continue;
+    const Status ready = await_ready(lab, server, late);
+    // A server of a site that has been superseded has done all that it should.
+    const std::string log = ready ? "" : lab.server(server).log_since_start();
+    if (log.find("the standby has been promoted") == std::string::npos) AHEAD_TRY(ready);
   }
   return {};
 }
@@ -176,6 +182,22 @@ Status wipe(const Lab& lab, int server) {
 }
 
 }  // namespace
+
+std::vector<std::string> common_settings(const Lab& lab, int server,
+                                         const std::vector<std::string>& settings) {
+  std::vector<std::string> lines = {
+      concat("listen = '", lab.client_address(server), "'"),
+      concat("metrics = '", lab.host(server), ":", kMetricsPort, "'"),
+      "data = 'data'",
+      "credentials = 'credentials'",
+  };
+  lines.insert(lines.end(), settings.begin(), settings.end());
+  return lines;
+}
+
+Arguments arguments_for(const Lab& lab) {
+  return Arguments({{"DIR", {lab.top()}}, {"--patience", {"30s"}}});
+}
 
 Status create_servers(const Lab& lab, const Authority& authority,
                       const std::vector<std::string>& settings) {
@@ -235,6 +257,7 @@ Status act_on_servers(const Lab& lab, const std::vector<int>& servers, const std
 
 void kill_servers(const Lab& lab) {
   for (int server = 1; server <= lab.servers; server++) lab.server(server).kill();
+  if (lab.has_second_site) kill_servers(lab.second_site());
 }
 
 }  // namespace ahead::tools::lab

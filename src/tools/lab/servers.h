@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/config/command_line.h"
 #include "tools/lab/lab.h"
 #include "wire/trust/authority.h"
 
@@ -8,6 +9,12 @@ namespace ahead::tools::lab {
 // Gives each server its folder. `settings` are further lines for its TOML file.
 Status create_servers(const Lab& lab, const Authority& authority,
                       const std::vector<std::string>& settings);
+
+// Those lines of its TOML file that do not depend on its part in the cluster.
+std::vector<std::string> common_settings(const Lab& lab, int server,
+                                         const std::vector<std::string>& settings);
+// As the administrator's commands would be given them.
+Arguments arguments_for(const Lab& lab);
 
 // Once they run: puts their groups in the table of volumes.
 Status announce_groups(const Lab& lab);

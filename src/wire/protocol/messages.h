@@ -78,9 +78,11 @@ struct Refusal {
 struct Ping {
   Time sent = 0;
   bool wants_news = false;  // a follower is to answer it again if it becomes the sequencer
+  SiteNumber site = 0;      // the latest that the client knows of
+  std::string writ;         // that site's, if this server is of an earlier one: see Promotion
 
   AHEAD_FIELDS(sent)
-  AHEAD_ADDED_FIELDS(wants_news)
+  AHEAD_ADDED_FIELDS(wants_news, site, writ)
 };
 
 struct Pong {
@@ -104,10 +106,13 @@ struct Pong {
   FormatVersion version = 0;
   // From the sequencer: "host:port" of every server of its group, which may have been replaced.
   std::vector<std::string> members;
+  std::optional<Promotion> promotion;  // if it is later than the Ping's site
+  // Only while there is a standby: a complete cut has the volume's log up to here.
+  std::optional<uint64_t> at_standby;
 
   AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
   AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control, retired_servers, will_tell, held, is_full,
-                     version, members)
+                     version, members, promotion, at_standby)
 };
 
 // Each Batch gets one Judgement, in its stream's order. Whenever it sends a batch, for the first

@@ -273,7 +273,8 @@ struct Request {
                    TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases,
                    ListRevocations, ReportReads, ManageVolumes, ListQuotas, SetQuota, CountUsage,
                    CorrectUsage, ListSnapshots, CreateSnapshot, DeleteSnapshot, ScheduleSnapshots,
-                   FetchVersions, FenceStream, FetchOutline, TellHostRoll, TellOfCloses>;
+                   FetchVersions, FenceStream, FetchOutline, TellHostRoll, TellOfCloses,
+                   ReportLosses, ListLosses>;
 
   uint64_t id = 0;
   Question question;
@@ -325,12 +326,13 @@ struct Reply {
   // Of files that nobody has written since. Each comes once for every folder in which it had its
   // name then, or else with its own number as the folder.
   std::vector<ClosedFile> closes;
+  std::vector<Losses> losses;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
   AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions,
                      point, awaits_revocations, applied, outline, is_difference, xattr_names, rolls,
-                     closes)
+                     closes, losses)
 };
 
 }  // namespace ahead::inline wire

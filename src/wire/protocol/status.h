@@ -62,6 +62,15 @@ struct AskStatus {
   AHEAD_FIELDS()
 };
 
+// Positions in one volume's log.
+struct StandbyProgress {
+  uint32_t volume = 0;
+  uint64_t seen = 0;                   // by this client, its own changes included
+  std::optional<uint64_t> at_standby;  // as in a Pong
+
+  AHEAD_FIELDS(volume, seen, at_standby)
+};
+
 // The counts are since the client started.
 struct ClientStatus {
   uint32_t uid = 0;
@@ -84,11 +93,13 @@ struct ClientStatus {
   std::vector<JobStatus> jobs;
   std::vector<MountWait> mount_waits;
   bool distrusts_clock = false;  // and so takes no leases
+  uint32_t site = 0;
+  std::vector<StandbyProgress> standby;  // for each volume that has welcomed it
 
   AHEAD_FIELDS(uid, sequencer, trouble, round_trip, clock_offset, bytes_sent, bytes_received,
                office_cache, office_bytes, open_batches, open_requests, cached_inodes, index_bytes,
                content_bytes, content_capacity, misses, open_misses, jobs)
-  AHEAD_ADDED_FIELDS(mount_waits, distrusts_clock)
+  AHEAD_ADDED_FIELDS(mount_waits, distrusts_clock, site, standby)
 };
 
 // Caches a file, or all below a folder. Closing the socket stops it.

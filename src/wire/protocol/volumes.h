@@ -11,6 +11,7 @@
 #include "wire/protocol/access_lists.h"
 #include "wire/protocol/codec.h"
 #include "wire/protocol/revoke.h"
+#include "wire/protocol/sites.h"
 #include "wire/protocol/version.h"
 
 namespace ahead::inline wire {
@@ -77,7 +78,17 @@ struct VolumeEntry {
   AHEAD_ADDED_FIELDS(seat, is_attached, is_disputed, is_changing_name, namings, deleted_from)
 };
 
-// One row of the root volume. It is empty until a second group or volume is added.
+// From kStandbyVersion on, once the share has had a standby.
+struct Sites {
+  uint64_t share = 0;  // random, so that no other share's writ counts here
+  // Each holds what the serving group of the same id does. `numbers` goes with `servers`.
+  std::vector<GroupEntry> standby;
+  std::optional<Promotion> promotion;  // that made the present site
+
+  AHEAD_FIELDS(share, standby, promotion)
+};
+
+// One row of the root volume. It is empty until a second group or volume, or a standby, is added.
 struct VolumeTable {
   const VolumeEntry* find(VolumeId id) const {
     return static_cast<size_t>(id) < volumes.size() ? &volumes[static_cast<size_t>(id)] : nullptr;
@@ -92,10 +103,14 @@ struct VolumeTable {
     return group ? group->servers : std::vector<std::string>();
   }
 
+  bool has_standby() const { return sites && !sites->standby.empty(); }
+  SiteNumber site() const { return sites && sites->promotion ? sites->promotion->site : 0; }
+
   // An earlier release drops the members that it does not know from a table that it changes or
   // passes on. This takes them from `whole`, which is the same table, or the one that was changed.
   void restore_dropped(const VolumeTable& whole) {
     last_reserved = std::max(last_reserved, whole.last_reserved);
+    if (!sites) sites = whole.sites;
     for (VolumeEntry& entry : volumes) {
       const VolumeEntry* const was = whole.find(entry.id);
       if (!was || entry.namings != 0 || entry.path != was->path) continue;
@@ -133,9 +148,10 @@ struct VolumeTable {
   // No new volume gets this number or a lower one, though `volumes` may end before it. A restore
   // that goes volume by volume sets it, since each volume that fills a vacancy uses up a number.
   VolumeId last_reserved{};
+  std::optional<Sites> sites;
 
   AHEAD_FIELDS(version, groups, volumes)
-  AHEAD_ADDED_FIELDS(last_group, revocations, last_reserved)
+  AHEAD_ADDED_FIELDS(last_group, revocations, last_reserved, sites)
 };
 
 // What to dial to reach a volume on the server at "host:port": see wire/net/connection.h.

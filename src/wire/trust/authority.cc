@@ -151,6 +151,8 @@ std::string administrator_name() {
   return name;
 }
 
+std::string start_of_writ(uint64_t share) { return concat("share ", std::hex, share, " site "); }
+
 }  // namespace
 
 constexpr std::string_view kDirectorySuffix = "+directory";
@@ -158,6 +160,7 @@ constexpr std::string_view kDirectorySuffix = "+directory";
 Result<Grant> Grant::parse(std::string_view text) {
   if (const auto policy = HostPolicy::parse(text)) return Grant{.host = *policy};
   if (text == kBackupDescription) return Grant{.user = kNobody, .backs_up = true};
+  if (text == kStandbyDescription) return Grant{.user = kNobody, .backs_up = true, .follows = true};
   Grant grant{.is_in_directory = text.ends_with(kDirectorySuffix)};
   if (grant.is_in_directory) text.remove_suffix(kDirectorySuffix.size());
   AHEAD_TRY(assign(grant.user, parse_identity(text)));
@@ -166,7 +169,7 @@ Result<Grant> Grant::parse(std::string_view text) {
 
 std::string Grant::format() const {
   if (host) return host->format();
-  if (backs_up) return kBackupDescription;
+  if (backs_up) return follows ? kStandbyDescription : kBackupDescription;
   return concat(format_identity(user), is_in_directory ? kDirectorySuffix : "");
 }
 
@@ -206,6 +209,33 @@ Result<Credentials> Authority::issue_server(uint32_t number,
        .lifetime = kServerLifetime,
        .extensions = {{NID_ext_key_usage, "serverAuth,clientAuth"}, {NID_subject_alt_name, names}},
        .serial = number});
+}
+
+Result<Credentials> Authority::issue_listener(uint32_t number) const {
+  return issue({servers_.certificate, users_.certificate}, servers_,
+               {.name = concat("standby-", number),
+                .description = "server",
+                .lifetime = kServerLifetime,
+                .extensions = {{NID_ext_key_usage, "serverAuth"}}});
+}
+
+// Its key is thrown away, so nobody can connect with it.
+Result<std::string> Authority::issue_writ(uint64_t share, uint32_t site) const {
+  const auto writ = issue({}, servers_,
+                          {.name = concat(start_of_writ(share), site),
+                           .description = "writ",
+                           .lifetime = kAuthorityLifetime});
+  AHEAD_TRY(writ);
+  return writ->certificate;
+}
+
+Result<uint32_t> site_of_writ(Credentials own, const std::string& writ, uint64_t share) {
+  own.certificate = writ;
+  const auto holder = own.holder();
+  const std::string start = start_of_writ(share);
+  if (!holder || !holder->is_server() || !holder->name.starts_with(start))
+    return Error{EACCES, "that is no writ for this share"};
+  return static_cast<uint32_t>(std::strtoul(holder->name.c_str() + start.size(), nullptr, 10));
 }
 
 Result<Credentials> Authority::issue_administrator() const {

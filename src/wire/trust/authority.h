@@ -19,6 +19,7 @@ struct Grant {
   bool is_in_directory = false;
   std::optional<HostPolicy> host;
   bool backs_up = false;
+  bool follows = false;
 };
 
 class Authority {
@@ -31,6 +32,10 @@ class Authority {
   // Good for both ends of a connection, etcd's too. `hosts` are the DNS names and IP addresses at
   // which etcd members reach this server; localhost and 127.0.0.1 are always included.
   Result<Credentials> issue_server(uint32_t number, const std::vector<std::string>& hosts) const;
+  // For a standby's server to listen with. No server, and no etcd, lets it connect.
+  Result<Credentials> issue_listener(uint32_t number) const;
+  // A certificate that says that the share is served by this site now: see Promotion::writ.
+  Result<std::string> issue_writ(uint64_t share, uint32_t site) const;
   // With a server's powers, for one command. It is never written down.
   Result<Credentials> issue_administrator() const;
   Result<Credentials> issue_user(const std::string& name, const Grant& grant,
@@ -46,6 +51,9 @@ class Authority {
   Signer servers_;
   Signer users_;
 };
+
+// The site that a writ names. EACCES unless the authority of `own` has issued it, for that share.
+Result<uint32_t> site_of_writ(Credentials own, const std::string& writ, uint64_t share);
 
 // Credentials with which a shared host acts for one of its users. It needs no authority for that.
 Result<Credentials> issue_proxy(const Credentials& host, const Identity& user);

@@ -45,6 +45,7 @@ struct Principal {
   // Set if a shared host vouches for the user. The name, serial and generation are then the host's.
   std::optional<HostPolicy> host;
   bool backs_up = false;  // it may read whatever root may, and change nothing; `user` is nobody
+  bool follows = false;   // with that: it is a standby's server, and may read the stores and logs
 
   bool is_server() const { return role == Role::server; }
 };

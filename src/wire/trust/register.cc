@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/clock.h"
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
@@ -116,6 +117,30 @@ Result<std::vector<Serial>> read_unlisted_revocations(const std::string& authori
     if (uint64_t serial = 0; std::istringstream(name) >> serial && serial > UINT32_MAX)
       all.push_back(Serial{serial});
   }
+  return all;
+}
+
+Generation generation_after(Generation in_folder, Generation at_servers) {
+  const auto now = static_cast<Generation>(wall_time() / std::chrono::seconds(1));
+  return std::max({in_folder, at_servers, now}) + 1;
+}
+
+Result<std::vector<Revoke>> revocations_noted_in(const std::string& authority_folder) {
+  std::vector<Revoke> all;
+  auto generations = read_generations(authority_folder);
+  AHEAD_TRY(generations);
+  for (const auto& [name, generation] : *generations) {
+    if (generation > 0) all.push_back({.name = name, .generation = generation});
+  }
+  const auto issued = read_register(authority_folder);
+  AHEAD_TRY(issued);
+  for (const Issued& one : *issued) {
+    if (one.revoked && one.generation >= (*generations)[one.name])
+      all.push_back({.serial = static_cast<uint64_t>(one.serial)});
+  }
+  const auto unlisted = read_unlisted_revocations(authority_folder);
+  AHEAD_TRY(unlisted);
+  for (const Serial serial : *unlisted) all.push_back({.serial = static_cast<uint64_t>(serial)});
   return all;
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "wire/protocol/revoke.h"
 #include "wire/trust/authority.h"
 
 namespace ahead::inline wire {
@@ -39,6 +40,11 @@ Status note_unlisted_revocation(const std::string& authority_folder, Serial seri
 Result<std::vector<Serial>> read_unlisted_revocations(const std::string& authority_folder);
 // All names that have a generation, whether or not this copy has issued anything to them.
 Result<std::map<std::string, Generation>> read_generations(const std::string& authority_folder);
+
+// Both may have come back from a backup, and not know of later generations. Those were times too.
+Generation generation_after(Generation in_folder, Generation at_servers);
+// All that this copy has made.
+Result<std::vector<Revoke>> revocations_noted_in(const std::string& authority_folder);
 
 Status check_user_name(const std::string& name);
 // The reverse of name_of_uid().

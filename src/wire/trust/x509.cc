@@ -106,7 +106,8 @@ static Result<Principal> subject_of(const X509* certificate) {
   }
   const std::string description = field(subject, NID_description);
   if (const auto host = HostPolicy::parse(description)) principal.host = *host;
-  principal.backs_up = description == kBackupDescription;
+  principal.follows = description == kStandbyDescription;
+  principal.backs_up = description == kBackupDescription || principal.follows;
   const auto user = principal.host || principal.backs_up ? kNobody : parse_identity(description);
   if (issuer != kUsersAuthorityName || !user) return Error{EACCES, "the certificate names no user"};
   principal.role = Principal::Role::user;

@@ -42,7 +42,7 @@ inline constexpr char kUsersAuthorityName[] = "AheadFS users";
 // The organizational unit of a user whose groups are the directory's.
 inline constexpr char kDirectoryUnit[] = "directory";
 // In place of a uid, so that a server of an older release refuses the certificate.
-inline constexpr char kBackupDescription[] = "backup";
+inline constexpr char kBackupDescription[] = "backup", kStandbyDescription[] = "standby";
 
 // `chain` has been verified, and goes from the holder up to an authority. The subject's description
 // is a user's identity, or a host's policy. A proxy's last common name is its user's identity.

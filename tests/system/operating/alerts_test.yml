@@ -7,6 +7,8 @@ tests:
     input_series:
       - {series: 'up{job="aheadfs", instance="a"}', values: 1x120}
       - {series: 'ahead_volume_exists{instance="a", volume="0"}', values: 1x120}
+      - {series: 'ahead_standby_lag_seconds{instance="a"}', values: 1x120}
+      - {series: 'ahead_standby_lag_seconds{instance="b"}', values: 0+60x120}
       - {series: 'ahead_votes{instance="a"}', values: 1x50 0x3 1x66}
       - {series: 'ahead_volume_sequencer{instance="a", volume="0"}', values: 1x50 0x69}
       - {series: 'ahead_volume_sequencer{instance="b", volume="0"}', values: 0x50 1x69}
@@ -29,6 +31,7 @@ tests:
     input_series:
       - {series: 'up{job="aheadfs", instance="c"}', values: 0x120}
       - {series: 'ahead_volume_lost{instance="a", volume="1"}', values: 1x120}
+      - {series: 'ahead_standby_lag_seconds{instance="a"}', values: 0+60x120}
       - {series: 'ahead_votes{instance="a"}', values: 0x120}
       - {series: 'ahead_volume_sequencer{instance="a", volume="0"}', values: 0x120}
       - {series: 'ahead_volume_sequencer{instance="a", volume="1"}', values: 1x109 0 1 0 1 0 1 0 1 0 1 1}
@@ -62,3 +65,4 @@ tests:
           - {labels: '{alertname="AheadClientsAreFighting"}', value: 1}
           - {labels: '{alertname="AheadVolumeIsLost"}', value: 1}
           - {labels: '{alertname="AheadServerHasNoVote"}', value: 1}
+          - {labels: '{alertname="AheadStandbyIsBehind"}', value: 1}

@@ -3,6 +3,7 @@ import json
 import re
 import urllib.request
 
+import pytest
 from harness import ROOT, ahead, eventually, local
 
 SHIPPED = ROOT / "packaging/monitoring"
@@ -14,6 +15,7 @@ def test_each_alert_fires_on_its_trouble_and_none_without():
     assert alerts == re.findall(r'alertname="(\w+)"', (ROOT / "tests/system/operating/alerts_test.yml").read_text())
 
 
+@pytest.mark.lab(standby_rtt="0ms")
 def test_the_dashboard_and_alerts_ask_for_what_a_server_exports(lab):
     queries = [target["expr"].replace("$__rate_interval", "5m").replace("$volume", ".*")
                for panel in json.loads((SHIPPED / "dashboard.json").read_text())["panels"] for target in panel.get("targets", ())]

@@ -90,6 +90,7 @@ std::set<std::string> layouts_of_today() {
   ADD(VolumeTable), ADD(FreezeRow), ADD(WallChange), ADD(Head), ADD(LogRecord), ADD(Membership);
   ADD(AppendEndsRow), ADD(SnapshotMark);
   ADD(NumbersTakenRow), ADD(UsedNumbersRow), ADD(HostRoll), ADD(ClosesRow), ADD(FolderSumRow);
+  ADD(Losses), ADD(Sites), ADD(SiteCut);
   // Sent.
   ADD(ToServer), ADD(ToClient), ADD(Request::Question);
   ADD(VolumeQuestion::Body), ADD(Crossing), ADD(XattrChange);

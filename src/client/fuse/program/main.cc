@@ -9,6 +9,7 @@
 #include "base/program.h"
 #include "client/fuse/gateway/export.h"
 #include "client/fuse/kernel/mount_point.h"
+#include "client/fuse/kernel/succession.h"
 #include "client/fuse/program/exit_keeper.h"
 #include "client/fuse/program/gate.h"
 #include "client/fuse/program/mount.h"
@@ -45,13 +46,18 @@ void await_end_of_unmounted_daemon(const std::string& folder) {
     std::this_thread::sleep_for(50ms);
 }
 
+// For ClientConfig::start_afresh. It is not SIGTERM, so that one of those is not lost in it.
+constexpr int kStartAfresh = SIGUSR1;
+
 Status run(const Arguments& arguments) {
   auto config = ClientConfig::load(arguments.text("--config"));
   if (!config) return Error{EINVAL, config.error().message + "; try `ahead doctor`"};
   if (arguments.has("--mount")) config->mount = arguments.text("--mount");
   config->read_only |= arguments.has("--read-only");
+  config->start_afresh = [] { kill(getpid(), kStartAfresh); };
   allow_many_descriptors();
   signal(SIGPIPE, SIG_IGN);
+  succession::take_over(config->mount);
   AHEAD_TRY(check_is_outside_mount(config->folder, config->mount));
   AHEAD_TRY(check_is_outside_mount(config->credentials, config->mount));
   AHEAD_TRY(prepare_mount_point(config->mount));
@@ -60,6 +66,8 @@ Status run(const Arguments& arguments) {
   // never take them.
   sigset_t ending;
   sigemptyset(&ending);
+  sigaddset(&ending, kStartAfresh);
+  pthread_sigmask(SIG_BLOCK, &ending, nullptr);
   for (const int signal : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&ending, signal);
   const auto credentials = Credentials::load(config->credentials);
   AHEAD_TRY(credentials);
@@ -82,12 +90,18 @@ Status run(const Arguments& arguments) {
   AHEAD_TRY(std::async(std::launch::async, connect).get());
 
   pthread_sigmask(SIG_BLOCK, &ending, nullptr);
-  const auto stop = [] { kill(getpid(), SIGTERM); };
+  const auto stop = [] {
+    if (!succession::has_begun()) kill(getpid(), SIGTERM);
+  };
   const auto await_end = [&]() -> Status {
     log_info("mounted at ", config->mount);
     announce_ready();
-    while (sigwaitinfo(&ending, nullptr) < 0) continue;
-    log_info("stopping");
+    int signal = 0;
+    while ((signal = sigwaitinfo(&ending, nullptr)) < 0) continue;
+    log_info(signal == kStartAfresh ? "starting afresh" : "stopping");
+    // A gateway's mount is made by its service, which starts it again.
+    if (signal == kStartAfresh && is_gateway) return Error{ESTALE, "it must be started again"};
+    if (signal == kStartAfresh) succession::begin();
     if (keeper->has_died()) return Error{EIO, concat("its process ", kExitKeeperName, " has died")};
     return {};
   };
@@ -123,6 +137,7 @@ int main(int argc, char** argv) {
     ahead::client::mount::run_exit_keeper(argv[1]);
   if (argc == 1 && std::string_view(argv[0]) == ahead::client::ErrandRunner::kName)
     ahead::client::ErrandRunner::serve();
+  const std::string program = ahead::sibling_program("ahead-client");
   const ahead::Command command = {
       "client",
       "Run your client daemon, or a shared host's, and mount the share",
@@ -133,5 +148,15 @@ int main(int argc, char** argv) {
   std::vector<char*> words(argv, argv + argc);
   std::string name = command.name;
   words.insert(words.begin() + 1, name.data());
-  return ahead::CommandLine{.name = "ahead", .commands = {command}}.main(argc + 1, words.data());
+  const int status =
+      ahead::CommandLine{.name = "ahead", .commands = {command}}.main(argc + 1, words.data());
+  if (status != 0 || !ahead::client::mount::succession::has_begun()) return status;
+  // Several clients of a shared host may have asked for it.
+  signal(ahead::client::mount::kStartAfresh, SIG_IGN);
+  sigset_t none;
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  execv(program.c_str(), argv);
+  ahead::log_error(ahead::system_error(program).message);
+  return 1;
 }

@@ -8,6 +8,7 @@
 #include "client/daemon/job_notes.h"
 #include "client/fuse/kernel/admission.h"
 #include "client/fuse/kernel/mount_point.h"
+#include "client/fuse/kernel/succession.h"
 #include "client/fuse/kernel/writer_file.h"
 #include "client/fuse/ops/idle_readers.h"
 #include "client/fuse/ops/operations.h"
@@ -79,10 +80,11 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
       reply.flags2 |= kDirectIoAllowMmap;
     }
   }
-  Workers::note_answer(*static_cast<fuse_out_header*>(pieces[0].iov_base));
-  const ssize_t written = writev(device, pieces, count);
+  auto& header = *static_cast<fuse_out_header*>(pieces[0].iov_base);
+  const ssize_t written =
+      Workers::note_answer(header) ? writev(device, pieces, count) : ssize_t(pieces[0].iov_len);
   const int error = errno;
-  mount.page_keeper.note_reply(static_cast<fuse_out_header*>(pieces[0].iov_base)->unique);
+  mount.page_keeper.note_reply(header.unique);
   errno = error;
   return written;
 }
@@ -224,7 +226,9 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
 Mount::~Mount() {
   if (!state_.session) return;
   set_source_of_mount_waits({});
-  const Clock::time_point deadline = Clock::now() + 5s;
+  // A client that starts afresh has no servers to wait for, but a shared host's others do.
+  const bool is_alone = succession::has_begun() && !state_.host;
+  const Clock::time_point deadline = Clock::now() + (is_alone ? 0s : 5s);
   const bool has_answered_all = workers_ && workers_->finish_changes(deadline);
   if (state_.host) state_.host->stop();
   // A lock request can hold a file's turn throughout an outage, until the client has stopped.
@@ -258,6 +262,11 @@ Mount::~Mount() {
   for (MountState* user : state_.all_users()) user->handles.drain_all(1s);
   has_jobs = has_jobs || awaits_earlier_jobs(folder_);
   alarm(0);
+  if (succession::has_begun() && (geteuid() == 0 || can_replace_dead_mount(path_)) &&
+      succession::pass_on(fuse_session_fd(state_.session))) {
+    fuse_session_destroy(state_.session);
+    return;
+  }
   // Jobs outlast us, and what their plain programs wrote to the bare folder would be lost.
   end_session(state_.session, path_, state_.self_access.device(),
               has_jobs && (!is_bare_folder_closed_ || can_replace_dead_mount(path_)));

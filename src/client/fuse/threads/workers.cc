@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "client/fuse/caller/system_call.h"
+#include "client/fuse/kernel/succession.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -92,14 +93,16 @@ std::vector<UnplacedWait> Workers::waits_of(uid_t user) {
   return slow_calls_.report(user, waiting);
 }
 
-void Workers::note_answer(fuse_out_header& answer) {
-  if (!current.entry || current.entry->id != answer.unique) return;
+bool Workers::note_answer(fuse_out_header& answer) {
+  if (!current.entry || current.entry->id != answer.unique) return true;
   if (SlowCalls::is_slow(*current.entry)) current.workers->slow_calls_.note_end(*current.entry);
   const MutexLock lock(current.workers->mutex_);
   current.entry->is_answered = true;
   if (current.workers->refuses_changes_ && current.entry->effect == Effect::none &&
       answer.error == -EIO)
     answer.error = -ENOTCONN;
+  return answer.error != -ENOTCONN || current.workers->queue_.is_own(current.entry->thread) ||
+         !succession::hold(answer.unique, current.entry->opcode);
 }
 
 bool Workers::is_wanted_elsewhere() {
@@ -186,8 +189,13 @@ Workers::Entry* Workers::admit(const fuse_buf& message) {
   }
   const MutexLock lock(mutex_);
   if (is_stopping_ || (refuses_changes_ && RequestQueue::effect_of(bytes) == Effect::change &&
-                       !queue_.is_own(static_cast<pid_t>(header->pid))))
-    return fail_(header->unique, ENOTCONN), nullptr;
+                       !queue_.is_own(static_cast<pid_t>(header->pid)))) {
+    // A change that waited here would keep its file locked: see finish_changes().
+    if (!is_stopping_ || queue_.is_own(static_cast<pid_t>(header->pid)) ||
+        !succession::hold(header->unique, opcode))
+      fail_(header->unique, ENOTCONN);
+    return nullptr;
+  }
   const bool was_empty = queue_.is_empty();
   Entry& entry = queue_.add(bytes);
   if (!entry.is_running) {

@@ -35,8 +35,9 @@ class Workers {
 
   std::vector<UnplacedWait> waits_of(uid_t user);
   // Just before a request is answered, while its caller cannot have ended. If an orderly stop has
-  // cut it short and it can have had no effect, its EIO becomes ENOTCONN.
-  static void note_answer(fuse_out_header& answer);
+  // cut it short and it can have had no effect, its EIO becomes ENOTCONN. False if it is not to
+  // be answered after all: see kernel/succession.h.
+  static bool note_answer(fuse_out_header& answer);
 
   // For the handler of a wait for a lock. Whether others of its user's are waiting for a thread.
   // One of them may want a lock that is free, and hold the one for which everybody else waits.

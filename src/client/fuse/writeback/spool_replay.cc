@@ -245,8 +245,9 @@ Status replay(Share& share, Leftover& leftover) {
                          is_next(left[*saved], *file) ||
                          left[*saved].record.number == left[*saved - 1].record.number + 1;
     left = left.subspan(*saved);
+    const bool may_send = follows && !share.client().follows_a_loss();
     const Result<size_t> sent =
-        send(share, *file, left.first(follows ? count_sendable(left) : 0), leftover);
+        send(share, *file, left.first(may_send ? count_sendable(left) : 0), leftover);
     AHEAD_TRY(sent);
     if (*sent > 0)
       log_info("sent the writes to inode ", uint64_t(leftover.ino), " from before the restart");

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "server/cluster/peers/membership.h"
+#include "server/cluster/peers/site_messages.h"
 #include "server/log/log.h"
 #include "wire/protocol/cuts.h"
 #include "wire/protocol/volumes.h"
@@ -326,7 +327,8 @@ struct ReleaseVolumes {
 using PeerRequest =
     std::variant<AskReport, PutBlob, GetBlob, GetChunk, LendSnapshot, ReadSnapshot, ReturnSnapshot,
                  AddServer, RemoveServer, AskHead, ExchangeTables, AskVolumes, FreezeVolume,
-                 GetEntries, ManageVolume, AskGhost, TakeCut, PauseVolumes, ReleaseVolumes>;
+                 GetEntries, ManageVolume, AskGhost, TakeCut, PauseVolumes, ReleaseVolumes, AskSite,
+                 AskCut, GetLog, TellCuts, FreezeStandby, PromoteStandby, CloseSite, HaltSite>;
 
 struct PeerCall {
   FormatVersion version = kNewestVersion;  // the caller's

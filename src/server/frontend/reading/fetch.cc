@@ -155,6 +155,15 @@ void Fetch::begin(const ListRevocations& question) {
   });
 }
 
+void Fetch::begin(const ListLosses& question) {
+  if (!user_.is_root()) return refuse(EACCES);
+  size_t bytes = 0;
+  state_.scan(prefix_of(Table::losses), losses_key(question.from_uid), [&](auto, auto value) {
+    if (auto losses = state_.parse<Losses>(value)) reply_.losses.push_back(*std::move(losses));
+    return (bytes += value.size()) < kReplyTargetBytes;
+  });
+}
+
 void Fetch::begin(const FetchVersions& question) {
   if (question.folders.size() > kMaxFoldersWantedAtOnce) return refuse(EINVAL);
   leased_.assign(question.folders.begin(), question.folders.end());

@@ -44,6 +44,7 @@ class Fetch {
   void begin(const FetchOutline& question);
   void begin(const FetchBackup& question);
   void begin(const ListRevocations& question);
+  void begin(const ListLosses& question);
   void begin(const FetchVersions& question);
   void begin(const auto&) { refuse(EINVAL); }
   void refuse(int error) { reply_.error = error; }

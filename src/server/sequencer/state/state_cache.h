@@ -167,7 +167,7 @@ class StateCache {
              RowCache<AppendEndsRow>, RowCache<UsageRow>, RowCache<SnapshotRow>,
              RowCache<SnapshotPlanRow>, RowCache<LineageRow>, RowCache<NumbersTakenRow>,
              RowCache<UsedNumbersRow>, RowCache<SnapshotMark>, RowCache<FolderSumRow>,
-             RowCache<HostRoll>, RowCache<ClosesRow>>
+             RowCache<HostRoll>, RowCache<ClosesRow>, RowCache<Losses>>
       caches_;
   const Wants* judged_ = nullptr;
   std::vector<InodeChange> inode_changes_;

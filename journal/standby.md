@@ -1,0 +1,70 @@
+# A standby site
+
+**The problem.** After the loss of the main site, the way back was last night's backup at 80 MB/s: two weeks for 100 TB. A copy that was bootstrapped elsewhere and its original would both take writes.
+The targets are 5 s of lost writes, and a minute until work goes on. [The guide](../docs/operate/standby.md) and [the internals](../docs/internals/standby.md) say what was built.
+Unless a figure is given, the options were weighed on paper and not built.
+
+## What to send
+
+| Option | For | Against |
+|---|---|---|
+| Differences of snapshots | The tools exist | It loses a minute. A restore renumbers inodes and drops each stream's last batch, so no client could go on |
+| One group stretched over the sites | It loses nothing, and works today | A small `fsync` took 12 ms with 2 ms between the servers, and 116 ms with 30. With two sites, losing the one with the majority lost 253 of 544 saved lines. The guide has it for three near sites |
+| **The log, and [a cut](cut.md) each second** | The rows are the same, so quotas, snapshots, revocations and streams come along | An entry must wait until every volume has its part of a cut |
+
+A volume's move already copied a store, verified it and followed the log. That loop is now `Follower`, and both use it. The first plan had an outbox on each main server, which would have written all content twice.
+The log on disk now keeps entries for a reader, so the feed is the last 64 MiB from memory and the rest from there.
+
+## Who says that a cut is complete
+
+The first plan had the standby's first group record each cut in etcd. But that etcd would hold nothing else, and its members need certificates that the main site's etcd accepts too.
+That a majority holds a cut is a fact about disks, which stays true whoever finds it out. So any server may collect, two at once do no harm, and the standby runs no etcd until it is promoted. A promotion then is the bootstrap that recovery already had.
+
+Two mistakes were found by reading, before any test:
+
+- The collector told the main site of a cut as soon as it was complete. `ahead sync --standby` could then return, the collector die, and a promotion find only the cut before. The main site now hears of a cut once most servers have that on their disks.
+- A log forgets what it was asked to keep when its server ends, and ignores a wish that it has outrun. With only the newest cut in memory, a restart of a single main server would have made the standby copy everything again. The wish is now a cut that the server's disk has, written at most every 5 s.
+
+Cuts are ordered by their log positions and not by their times. A standby that is a minute behind must still reach some cut before that is forgotten, so twelve are kept, thinned out by age. The unit test shows the lag staying within three times the backlog's.
+
+## Credentials that only read
+
+A server's certificate is root on the share, and on etcd, which trusts the whole authority. Revoking the standby's until the promotion would not do: servers pass revocations on to clients, which keep them for good.
+So it listens with a certificate that is valid for no outgoing connection, and dials with a user's. Whoever has its keys can still read everything, and can pose as a server to a client.
+
+## Fencing
+
+There is no witness, so a main site that is cut off from everybody goes on serving, and the operator's word is needed. "An old site that hears of a later one, from anybody" would let any user stop the share by claiming a number, so the claim is a certificate from the authority.
+An old server that starts is refused by the new site as revoked, and takes that for the same news.
+
+A client's link prefers the higher epoch, and a new group's epochs begin low. The site number is therefore the top of the epoch, which also keeps two sites' dates apart.
+
+## Clients that have seen a lost write
+
+| Option | Against |
+|---|---|
+| Each link checks its own volume in its `Hello`, as after a bootstrap | A link to a whole volume would send a batch that follows from a write that is lost in another. So the `Pong` carries the whole cut, and the client judges all volumes at once |
+| Drop the cache in the running daemon | The kernel's pages, open files, locks, leases, watches and every job hold versions that will be used again. Each would need its own way to forget |
+| Exit, and let systemd start it | Not every daemon has systemd. Programs get `ENOTCONN` for seconds |
+| **Execute itself again** | A program whose working directory is in the old mount must enter it again |
+
+We thought that executing itself again was enough. But the first run of the drill failed on a `chdir` that met the dead mount in between. The old FUSE connection now stays open across `execve`, and calls by path wait there.
+They get `ESTALE` once the new mount is in place, which makes Linux resolve the path again.
+
+A client counts as having seen whatever its answers' log points cover, so one that did anything in a busy volume after the cut starts afresh, even if none of its own files changed.
+
+## Figures
+
+In the drill, a job writes to two groups in turn, 30 ms from the standby. One of the standby's groups is killed, and the main site is wiped 2 s later. On a busy machine, work went on 3 s after the command began.
+
+## What is not built
+
+- **Exporting what only the old site had.** Its stores stay on its disks, and nothing reads them. `lost_paths.cc` already turns entries into paths, and `Log::read` gives those after the promotion's cut. `ahead standby lost` should use them too.
+- **A drill that disturbs neither site:** checkpoints of the stores at one cut, bootstrapped under another authority. The guide has a change of sites with no loss, and a lab.
+- **The way back without a full copy.** After a promotion that lost nothing, the old site's stores are a prefix of the new one's, and could be installed as copies.
+- **Leaving a scratch volume out.** The cut would omit it, and the promotion would make it again empty.
+- **Promoting with all that was received,** giving up the order between volumes. One dead group at the main site stops all cuts, and only the alert says so.
+- **A move without a second copy.** The old group stops feeding a volume as soon as it has moved, so the standby often misses the last entries and copies the volume again. No cut is complete meanwhile.
+- **Receipts on disk.** A daemon that is restarted before it hears of the promotion names nothing.
+- **Replacing one server of the standby** at another address. It takes `standby remove`, and a full copy.
+- The recorder of `./dev history` knows nothing of sites. No test has a shared host, a gateway or a client of an earlier release during a promotion, a full disk at the standby, or a power cut there.

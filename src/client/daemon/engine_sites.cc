@@ -1,0 +1,40 @@
+// The engine's part in the promotion of a standby: see docs/internals/standby.md.
+#include "base/log.h"
+#include "client/daemon/engine.h"
+
+namespace ahead::client {
+
+void Engine::note_receipts(const Batch& batch, const Judgement& judgement) {
+  const Verdict& verdict = judgement.verdict;
+  if (verdict.outcome != Verdict::Outcome::passed || verdict.inodes.empty() || !judgement.point)
+    return;
+  const VolumeId volume = volume_of(verdict.inodes.front().ino);
+  if (const std::optional<uint64_t> at_standby = router_.link(volume).at_standby())
+    receipts_.note(batch, volume, judgement.point->position, *at_standby);
+}
+
+// The kernel, the jobs and the open files all know of versions that the new site will give to other
+// changes. A new run of the daemon is the one way that all of them are made to forget.
+void Engine::leave_note_of_losses(const Promotion& promotion) {
+  const Losses losses = receipts_.lacking_in(promotion, cache_.index());
+  if (!losses.paths.empty())
+    log_error("its saved changes to ", losses.paths.size(),
+              " paths are lost: see `ahead standby lost`");
+  const Status noted = save_note_of_losses(config_, losses);
+  if (!noted) log_error(noted.error().message);
+  if (noted && config_.start_afresh) return config_.start_afresh();
+  router_.stop({EIO,
+                "the standby has been promoted, and lacks changes that this client has seen: "
+                "restart the client"});
+}
+
+void Engine::report_losses() {
+  if (!unreported_) return;
+  router_.ask(ReportLosses{*unreported_}, Lane::bulk, [this](const Reply& reply) {
+    if (reply.error) return;  // the next Welcome tries again
+    unreported_.reset();
+    remove_note_of_losses(config_);
+  });
+}
+
+}  // namespace ahead::client

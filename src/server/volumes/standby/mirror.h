@@ -1,0 +1,78 @@
+// One volume on a standby's server. One thread follows the volume's log into the inbox, and another
+// applies what complete cuts have.
+//
+//   <folder>/copy-N/   see copy.h
+//            incoming/ lent/
+//
+// A new copy is of a later moment than the complete cut, and counts only once a cut has passed it.
+// Until then the copy before it stays, or the standby would have no state at all to promote.
+#pragma once
+
+#include "server/volumes/follower.h"
+#include "server/volumes/standby/copy.h"
+
+namespace ahead::server::volumes::standby {
+
+std::string folder_of_mirror(const ServerConfig& config, VolumeId volume);
+// The folders of its copies, oldest first.
+Result<std::vector<std::string>> list_copies(const std::string& folder);
+
+// Safe on any thread.
+class Mirror final : private Follower::Keeper {
+ public:
+  // What the server knows of the cuts, and of who has this volume.
+  struct Course {
+    std::optional<LogPoint> complete;
+    Position newest = 0;
+    // "host:port". One server of a group uses the long link, and the others follow it.
+    std::vector<std::string> earlier_peers, main, later_peers;
+  };
+
+  // `tls` is for dialling.
+  Mirror(const ServerConfig& config, std::shared_ptr<Tls> tls, VolumeId volume, Course course);
+  ~Mirror() override;
+
+  void stop();
+  void steer(Course course);
+  bool holds(const LogPoint& point) const;
+  cluster::MirrorStatus status() const;
+  // A request for cluster::feed_of() the volume.
+  Result<std::string> feed(const cluster::PeerRequest& request);
+
+ private:
+  std::vector<std::string> sources() const override;
+  Status approach(cluster::Caller& caller, const std::string& source) override;
+  Status install(const std::string& incoming) override;
+  Result<std::shared_ptr<Store>> open(Follower::FindChunk find_chunk) override;
+  Position reach(const Store&) const override { return current()->inbox().last(); }
+  Status follow(cluster::Caller& caller, const std::string& source, Store& store,
+                std::stop_token stop) override;
+  bool is_verified() const override { return current()->is_verified(); }
+  void note_verified() override;
+  void say(const std::string& trouble) override;
+
+  // Returns whether a cut has more than `last`.
+  bool await_more_than(Position last, Clock::duration patience, std::stop_token stop);
+  void keep_applying(std::stop_token stop);
+  void drop_needless_copies();
+  std::shared_ptr<Copy> current() const;
+
+  const ServerConfig& config_;
+  const VolumeId volume_;
+  const std::string folder_;
+  cluster::Lender lender_{folder_ + "/lent"};
+  size_t part_bytes_ = kMiB;  // the follower's: what the link carries in good time
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Course course_;
+  std::string trouble_ = "its store is not open yet";
+  bool has_news_ = false;  // for the applier
+  Clock::time_point next_word_;
+
+  Follower follower_;
+  std::vector<std::shared_ptr<Copy>> copies_;  // under `mutex_`; the last is followed
+  std::jthread following_, applying_;
+};
+
+}  // namespace ahead::server::volumes::standby

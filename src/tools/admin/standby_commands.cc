@@ -1,0 +1,254 @@
+// `ahead standby ...`. They work on the folder that `ahead cluster init` made.
+#include <iomanip>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/durable.h"
+#include "base/log.h"
+#include "base/units.h"
+#include "server/cluster/peers/config.h"
+#include "tools/admin/commands.h"
+#include "tools/control/promotion.h"
+#include "tools/control/survey.h"
+
+namespace ahead::tools {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace server::cluster;
+
+// `status` fails for a standby that is further behind.
+constexpr auto kTooFarBehind = 60s;
+
+std::string time_of_day(Time time) {
+  const time_t seconds = time / kSecond;
+  tm parts{};
+  return concat(std::put_time(gmtime_r(&seconds, &parts), "%FT%TZ"));
+}
+
+Status add(const Arguments& arguments) {
+  const auto turn = await_turn(arguments);
+  AHEAD_TRY(turn);
+  const auto peers = peer_addresses_for(arguments.list("HOST"));
+  AHEAD_TRY(peers);
+  const auto group = arguments.number("--group", kFirstGroup, UINT32_MAX);
+  AHEAD_TRY(group);
+  std::vector<std::string> servers;
+  std::ranges::transform(*peers, std::back_inserter(servers), client_address_for);
+  const auto added = NewStandbyGroup::enlist(arguments, *group, servers);
+  AHEAD_TRY(added);
+  for (size_t i = 0; i < servers.size(); i++) {
+    const std::string folder = concat(added->site_folder(), "/server-", added->entry().numbers[i]);
+    const Address address = *Address::parse(servers[i]);
+    AHEAD_TRY(make_folder(folder + "/data"));
+    AHEAD_TRY(added->write_credentials(i, folder + "/credentials"));
+    std::string text = concat("listen = '", listening(address).text(), "'\ndata = 'data'\n",
+                              "credentials = 'credentials'\nroot_owner = 0\nroot_group = 0\n");
+    for (const std::string& line : added->settings(i, added->main_servers(), *peers))
+      text += line + "\n";
+    AHEAD_TRY(replace_file(folder + "/server.toml", text));
+    std::cout << "Copy " << folder << " to " << address.host << ".\n";
+  }
+  std::cout
+      << "There, run `ahead setup` on it as root, or `ahead server --config server.toml` in it.\n"
+      << "They copy group " << *group << ". `ahead standby status` shows when they have it all.\n";
+  return {};
+}
+
+Status remove(const Arguments& arguments) {
+  const auto turn = await_turn(arguments);
+  AHEAD_TRY(turn);
+  AHEAD_TRY(remove_standby(arguments));
+  std::cout
+      << "The share has no standby now, and those servers' credentials are revoked. Stop them.\n";
+  return {};
+}
+
+std::string state_of(const Result<SiteStatus>& status) {
+  if (!status) return "down";
+  if (!status->is_standby) return "promoted";
+  if (status->is_closed) return "frozen: run `ahead standby promote` again, or with --cancel";
+  if (!status->trouble.empty()) return status->trouble;
+  if (status->mirrors.empty() && !status->complete) return "waiting for its first cut";
+  for (const MirrorStatus& mirror : status->mirrors) {
+    if (!mirror.trouble.empty())
+      return concat("volume ", uint32_t(mirror.id), ": ", mirror.trouble);
+  }
+  return "following";
+}
+
+std::string state_of_main(const SiteSurvey& main) {
+  size_t answering = 0, closed = 0;
+  for (const SiteSurvey::Server& server : main.servers) {
+    answering += bool(server.status);
+    closed += server.status && server.status->is_closed;
+  }
+  if (answering == 0) return "does not answer";
+  if (closed > 0) return "is closed to users: run `ahead standby promote` again, or with --cancel";
+  return concat("serves; ", answering, " of its ", main.servers.size(), " servers answer");
+}
+
+Status status(const Arguments& arguments) {
+  const auto site = serving_site(arguments.text("DIR"));
+  AHEAD_TRY(site);
+  auto main = SiteSurvey::of(arguments, *site), standby = SiteSurvey::of(arguments, *site + 1);
+  AHEAD_TRY(main);
+  AHEAD_TRY(standby);
+  main->ask(AskSite{.wants_cut = true}, 2s);
+  standby->ask(AskSite{}, 2s);
+  const std::optional<SiteCut> cut = standby->complete() ? standby->complete() : main->complete();
+  const auto lag = std::max(wall_time() - std::chrono::nanoseconds(cut ? cut->taken_at : 0), 0ns);
+  const GroupId silent = cut ? standby->silent_group(cut->standby) : 0;
+  if (arguments.has("--json")) {
+    nlohmann::ordered_json all = {{"site", *site}, {"main", state_of_main(*main)}};
+    all["lag_seconds"] = cut ? nlohmann::ordered_json(lag / 1.0s) : nullptr;
+    all["servers"] = nlohmann::ordered_json::array();
+    for (const auto& [number, address, status] : standby->servers)
+      all["servers"].push_back(
+          {{"number", number}, {"address", address}, {"state", state_of(status)}});
+    std::cout << all.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
+  } else {
+    std::cout << (*site == 0 ? "The main site" : concat("The promoted site (number ", *site, ")"))
+              << ' ' << state_of_main(*main) << ".\n";
+    for (const auto& [number, address, status] : standby->servers) {
+      std::cout << "Standby server " << std::left << std::setw(4) << number << std::setw(24)
+                << address << ' ' << state_of(status) << '\n';
+    }
+    if (standby->servers.empty()) std::cout << "There is no standby.\n";
+    if (cut && !standby->servers.empty()) {
+      std::cout << "The standby is " << format_duration(lag)
+                << " behind: it has all that was saved before " << time_of_day(cut->taken_at)
+                << ".\n";
+    }
+  }
+  if (standby->servers.empty()) return {};
+  if (!cut) return Error{EAGAIN, "the standby has no complete copy yet"};
+  if (silent != 0)
+    return Error{EHOSTDOWN, concat("most of the standby's group ", silent, " is down")};
+  return lag < kTooFarBehind ? Status() : Error{ETIMEDOUT, "the standby is over a minute behind"};
+}
+
+void say_what_is_lacking(const Promotion& promotion) {
+  if (promotion.is_whole) {
+    std::cout << "The old site had handed over all that was saved.\n";
+    return;
+  }
+  std::cout << "It has all that was saved before " << time_of_day(promotion.cut_at)
+            << ". It may lack what the old site saved after that; it was promoted at "
+            << time_of_day(promotion.promoted_at) << ".\n";
+}
+
+Status promote(const Arguments& arguments) {
+  const auto turn = await_turn(arguments);
+  AHEAD_TRY(turn);
+  if (arguments.has("--cancel")) {
+    AHEAD_TRY(cancel_promotion(arguments));
+    std::cout << "The main site admits users, and the standby follows it.\n";
+    return {};
+  }
+  const auto promotion = promote_standby(arguments);
+  AHEAD_TRY(promotion);
+  std::cout << "The standby serves, as site " << promotion->site << ", and "
+            << arguments.text("DIR") << " stands for it.\n";
+  say_what_is_lacking(*promotion);
+  if (!promotion->is_whole) std::cout << "`ahead standby lost` names those changes.\n";
+  return {};
+}
+
+// A name may hold any byte, and a line of the list must be one path.
+std::string printable(const std::string& path) {
+  std::string text;
+  for (const unsigned char byte : path) {
+    if (byte >= ' ' && byte != '\\' && byte != 0x7f) {
+      text += static_cast<char>(byte);
+    } else {
+      text += concat("\\", std::oct, std::setfill('0'), std::setw(3), unsigned{byte});
+    }
+  }
+  return text;
+}
+
+Status lost(const Arguments& arguments) {
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto table = read_volume_table(arguments, **link);
+  AHEAD_TRY(table);
+  if (table->site() == 0) return Error{ENOENT, "no standby has been promoted"};
+  std::map<std::string, std::set<uint32_t>> paths;  // with the uids that have said so
+  std::string incomplete;
+  for (ListLosses question;;) {
+    const auto reply = (*link)->ask(question);
+    AHEAD_TRY(reply);
+    for (const Losses& losses : reply->losses) {
+      if (losses.site != table->site()) continue;
+      for (const std::string& path : losses.paths) paths[path].insert(losses.uid);
+      if (losses.has_more)
+        incomplete += concat("Uid ", losses.uid, " has lost more than is listed.\n");
+    }
+    if (reply->losses.empty() || reply->losses.back().uid == UINT32_MAX) break;
+    question.from_uid = reply->losses.back().uid + 1;
+  }
+  auto site = SiteSurvey::of(arguments, table->site());
+  AHEAD_TRY(site);
+  site->ask(AskSite{.wants_lost_paths = true}, 5s);
+  for (const auto& [number, address, status] : site->servers) {
+    if (!status)
+      incomplete += concat("Server ", number, " does not answer, and may know of more.\n");
+    for (const std::string& path : status ? status->lost_paths : std::vector<std::string>())
+      paths[path];
+  }
+  const Promotion& promotion = *table->sites->promotion;
+  say_what_is_lacking(promotion);
+  if (!promotion.is_whole || !paths.empty()) {
+    std::cout << "Changes to " << format_count(paths.size(), "path")
+              << " are known to be lost. Each client adds its own when it reaches this site.\n";
+  }
+  for (const auto& [path, uids] : paths) {
+    std::cout << printable(path);
+    for (const uint32_t uid : uids) std::cout << (uid == *uids.begin() ? "\tuid " : ", ") << uid;
+    std::cout << '\n';
+  }
+  std::cout << incomplete;
+  return {};
+}
+
+}  // namespace
+
+std::vector<Command> standby_commands() {
+  const Parameter folder = {"DIR", "The folder that `ahead cluster init` made"};
+  const Parameter patience = {"--patience TIME", "How long to wait for the servers", "60s"};
+  return {
+      {"standby", "Keep a second site that is seconds behind, and promote it"},
+      {"standby add",
+       "Make a folder for each of the standby's servers for one group: three, five or one",
+       {folder,
+        {"HOST...", "A server's name or address, and if not 7440, its first of four ports"},
+        {"--group G", "The group whose volumes they hold", "1"},
+        patience},
+       add},
+      {"standby remove", "Give the standby up", {folder, patience}, remove},
+      {"standby status",
+       "Show which site serves, and how far the other is behind",
+       {folder, {"--json", "Print it as JSON"}},
+       status},
+      {"standby promote",
+       "Stop the main site for good, and have the standby serve. It is safe to run again",
+       {folder,
+        // Off, since two sites then take writes if the word is wrong. Give it when the main site is
+        // lost. There is no gain to measure. See journal/standby.md.
+        {"--old-site-is-off", "Your word that no user can reach the main site, if this cannot"},
+        // Off, since those servers may know of a later cut, and the new site has no spare. Give it
+        // when they will not be back soon. There is no gain to measure. See journal/standby.md.
+        {"--with-few", "Go on even if most servers of one of the standby's groups do not answer"},
+        {"--cancel", "Undo a promotion that was broken off before its order was written"},
+        patience},
+       promote},
+      {"standby lost",
+       "Name the saved changes that the promoted site lacks, as far as anybody knows them",
+       {folder, patience},
+       lost},
+  };
+}
+
+}  // namespace ahead::tools

@@ -1,0 +1,346 @@
+#include "tools/control/promotion.h"
+
+#include <iostream>
+#include <random>
+
+#include "base/durable.h"
+#include "base/log.h"
+#include "tools/control/survey.h"
+#include "wire/net/address.h"
+#include "wire/trust/register.h"
+
+namespace ahead::tools {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace server::cluster;
+
+constexpr auto kAnswerWithin = 2000ms, kPause = 50ms;
+// How long it waits for what would be better, and that it can do without: a server of the standby
+// that is silent or behind, or the last cut of a site that the operator has given up.
+constexpr auto kForStragglers = 5s;
+
+// Calls `attempt` until it succeeds, and otherwise gives its last error.
+Status retry_for(Clock::duration patience, const std::function<Status()>& attempt) {
+  for (const auto end = Clock::now() + patience;; std::this_thread::sleep_for(kPause)) {
+    if (Status done = attempt(); done || Clock::now() > end) return done;
+  }
+}
+
+Status check_all_answer(const SiteSurvey& site) {
+  for (const SiteSurvey::Server& server : site.servers) {
+    if (!server.status)
+      return Error{EAGAIN, concat("server ", server.number, ": ", server.status.error().message)};
+  }
+  return {};
+}
+
+void forget_silent(SiteSurvey& site) {
+  std::erase_if(site.servers, [](const SiteSurvey::Server& server) { return !server.status; });
+}
+
+// With `by_all`, each server of the volume's group must hold it, and otherwise one.
+Status check_is_held(const SiteSurvey& standby, const SiteCut& cut, bool by_all) {
+  for (const PlacedVolume& volume : cut.volumes) {
+    size_t holders = 0, servers = 0;
+    for (const SiteSurvey::Server& server : standby.servers) {
+      if (!server.status || server.status->group != volume.group) continue;
+      const auto mirror = std::ranges::find(server.status->mirrors, volume.id, &MirrorStatus::id);
+      holders += mirror != server.status->mirrors.end() && mirror->holds_complete_cut;
+      servers++;
+    }
+    if (holders == 0 || (by_all && holders < servers))
+      return Error{EIO, concat("no server of the standby that answers holds volume /", volume.path,
+                               " at the last complete cut: see `ahead standby status`")};
+  }
+  return {};
+}
+
+class Promoter {
+ public:
+  static Result<Promoter> begin(const Arguments& arguments) {
+    Promoter promoter(arguments);
+    AHEAD_TRY(assign(promoter.patience_, arguments.duration("--patience")));
+    AHEAD_TRY(assign(promoter.site_, serving_site(arguments.text("DIR"))));
+    AHEAD_TRY(assign(promoter.main_, SiteSurvey::of(arguments, promoter.site_)));
+    AHEAD_TRY(assign(promoter.standby_, SiteSurvey::of(arguments, promoter.site_ + 1)));
+    return promoter;
+  }
+
+  Result<Promotion> promote();
+  Status cancel();
+
+ private:
+  explicit Promoter(const Arguments& arguments) : arguments_(arguments) {}
+
+  std::string order_file() const {
+    return folder_of_site(arguments_.text("DIR"), site_ + 1) + "/promotion";
+  }
+  Result<PromoteStandby> decide();
+  Result<SiteCut> muster_standby();
+  // Returns whether the standby now has all that was ever saved.
+  Result<bool> close_main_site(const SiteCut& cut);
+  Status hand_over_last_cut(Clock::duration patience);
+  Result<SiteCut> freeze_standby();
+  Result<PromoteStandby> draw_up_order(const SiteCut& cut, bool is_whole) const;
+  Status deliver(PromoteStandby order);
+  Result<Promotion> await_service() const;
+  void undo();
+
+  const Arguments& arguments_;
+  std::chrono::nanoseconds patience_{};
+  SiteNumber site_ = 0;
+  SiteSurvey main_, standby_;
+};
+
+Result<Promotion> Promoter::promote() {
+  if (standby_.servers.empty() && site_ == 0) return Error{ENOENT, "the share has no standby"};
+  if (standby_.servers.empty()) return await_service();
+  const auto saved = read_file(order_file());
+  if (!saved && saved.error().code != ENOENT) return saved.error();
+  std::optional<PromoteStandby> order = saved ? decode<PromoteStandby>(*saved) : std::nullopt;
+  if (saved && !order) return Error{EIO, order_file() + " is damaged"};
+  if (!order) {
+    AHEAD_TRY(assign(order.emplace(), decide()));
+    AHEAD_TRY(replace_file(order_file(), encode(*order)));
+  }
+  // The new site goes on telling those that do not answer now.
+  for (const SiteSurvey::Server& server : main_.servers)
+    main_.caller->ask(control_address_of(server.address), HaltSite{order->promotion.writ});
+  if (const Status delivered = deliver(*order); !delivered)
+    return Error{EAGAIN,
+                 "the promotion is not finished; run this again: " + delivered.error().message};
+  AHEAD_TRY(set_serving_site(arguments_.text("DIR"), site_ + 1));
+  return await_service();
+}
+
+Result<PromoteStandby> Promoter::decide() {
+  const auto known = muster_standby();
+  AHEAD_TRY(known);
+  const auto is_whole = close_main_site(*known);
+  const auto cut = is_whole ? freeze_standby() : is_whole.error();
+  auto order = cut ? draw_up_order(*cut, *is_whole) : cut.error();
+  if (!order) undo();
+  return order;
+}
+
+Result<SiteCut> Promoter::muster_standby() {
+  std::ignore = retry_for(kForStragglers, [this] {
+    standby_.ask(AskSite{}, kAnswerWithin);
+    return check_all_answer(standby_);
+  });
+  for (const SiteSurvey::Server& server : standby_.servers) {
+    if (server.status && !server.status->is_standby)
+      return Error{EEXIST, concat("server ", server.number,
+                                  " has been promoted from another copy "
+                                  "of the cluster's folder: go on with that one")};
+  }
+  const std::optional<SiteCut> cut = standby_.complete();
+  if (!cut) return Error{ENOENT, "no server of the standby that answers has a complete copy yet"};
+  if (cut->site != site_)
+    return Error{ESTALE, "this copy of the cluster's folder is of another site"};
+  for (const GroupEntry& group : cut->standby) {
+    for (const std::string& server : group.servers) {
+      if (!standby_.find(server))
+        return Error{ESTALE, "this copy of the cluster's folder does not list " + server};
+    }
+  }
+  const GroupId silent = standby_.silent_group(cut->standby);
+  if (silent != 0 && !arguments_.has("--with-few")) {
+    return Error{EHOSTDOWN, concat("most servers of the standby's group ", silent,
+                                   " do not answer: start them, or give --with-few to go on "
+                                   "without them for good")};
+  }
+  forget_silent(standby_);
+  return *cut;
+}
+
+Result<bool> Promoter::close_main_site(const SiteCut& cut) {
+  for (const GroupEntry& group : cut.main) {
+    for (const std::string& server : group.servers) {
+      if (!main_.find(server)) main_.servers.push_back({0, server});
+    }
+  }
+  const bool is_given_up = arguments_.has("--old-site-is-off");
+  main_.ask(AskSite{}, is_given_up ? kAnswerWithin / 2 : kAnswerWithin);
+  forget_silent(main_);
+  // A group that is mostly closed may still have its sequencer on an open server. But that ends
+  // with the writ, which takes its majority away.
+  const auto check_answers = [&]() -> Status {
+    const GroupId silent = main_.silent_group(cut.main);
+    if (silent == 0) return {};
+    return Error{EHOSTDOWN,
+                 concat("group ", silent,
+                        " of the main site does not answer, so it cannot "
+                        "be stopped. Make sure that no user can reach that site, and then "
+                        "give --old-site-is-off")};
+  };
+  if (!is_given_up) AHEAD_TRY(check_answers());
+  main_.ask(CloseSite{true}, kAnswerWithin);
+  Status handed_over = check_answers();
+  if (handed_over) handed_over = hand_over_last_cut(is_given_up ? kForStragglers : patience_);
+  if (!is_given_up) AHEAD_TRY(handed_over);
+  return bool(handed_over);
+}
+
+Status Promoter::hand_over_last_cut(Clock::duration patience) {
+  std::optional<SiteCut> last;
+  const Status done = retry_for(patience, [&]() -> Status {
+    for (const SiteSurvey::Server& server : main_.servers) {
+      if (last || !server.status || server.status->group != kFirstGroup) continue;
+      auto cut =
+          main_.caller->ask(control_address_of(server.address), AskCut{}).wait(kAnswerWithin);
+      AHEAD_TRY(cut);
+      last = std::move(*cut);
+    }
+    // An earlier try may have left it frozen.
+    standby_.ask(FreezeStandby{false}, kAnswerWithin);
+    const std::optional<SiteCut> complete = standby_.complete();
+    if (last && complete && complete->reach() >= last->reach()) return {};
+    return Error{ETIMEDOUT, "the standby has not caught up: see `ahead standby status`"};
+  });
+  if (done) return {};
+  return Error{done.error().code,
+               concat("the main site cannot hand over all that it has (", done.error().message,
+                      "), and serves again. To give that up, stop it and give --old-site-is-off")};
+}
+
+Result<SiteCut> Promoter::freeze_standby() {
+  const auto freeze = [this](const std::optional<SiteCut>& cut) {
+    standby_.ask(FreezeStandby{true, cut}, kAnswerWithin);
+    return check_all_answer(standby_);
+  };
+  AHEAD_TRY(retry_for(kForStragglers, [&] { return freeze(std::nullopt); }));
+  const std::optional<SiteCut> cut = standby_.complete();
+  if (!cut) return Error{EIO, "the standby has lost its cut"};
+  // One that is behind gets the rest from its peers. Otherwise it will have to copy their stores.
+  std::ignore = retry_for(kForStragglers, [&] {
+    return freeze(cut) ? check_is_held(standby_, *cut, true) : Error{EAGAIN};
+  });
+  AHEAD_TRY(check_all_answer(standby_));
+  AHEAD_TRY(check_is_held(standby_, *cut, false));
+  return *cut;
+}
+
+Result<PromoteStandby> Promoter::draw_up_order(const SiteCut& cut, bool is_whole) const {
+  const auto authority = Authority::load(authority_of(arguments_));
+  AHEAD_TRY(authority);
+  std::random_device random;
+  PromoteStandby order{.promotion = {.site = site_ + 1,
+                                     .cut_at = cut.taken_at,
+                                     .promoted_at = wall_time().count(),
+                                     .is_whole = is_whole},
+                       .cut = cut,
+                       .term = TermId{uint64_t{random()} << 32 | random() | 1}};
+  AHEAD_TRY(assign(order.promotion.writ, authority->issue_writ(cut.share, site_ + 1)));
+  for (const PlacedVolume& volume : cut.volumes)
+    order.promotion.points.push_back({volume.id, volume.point});
+  // Somebody may have been revoked since the cut.
+  AHEAD_TRY(assign(order.revocations, revocations_noted_in(authority_of(arguments_))));
+  auto retired = Survey::groups_in(arguments_.text("DIR"));
+  AHEAD_TRY(retired);
+  std::set<ServerId> numbers;
+  for (const auto& [group, its] : *retired) numbers.insert(its.begin(), its.end());
+  for (const GroupEntry& group : cut.main) {
+    std::ranges::copy(group.servers, std::back_inserter(order.promotion.former_servers));
+    numbers.insert(group.numbers.begin(), group.numbers.end());
+  }
+  for (const GroupEntry& group : cut.standby) {
+    if (std::ranges::none_of(group.servers, std::bind_front(&SiteSurvey::answers, &standby_)))
+      return Error{EHOSTDOWN, concat("no server of the standby's group ", group.id, " answers")};
+    for (size_t i = 0; i < group.servers.size(); i++) {
+      const std::string follower = name_of_follower(group.numbers[i]);
+      const auto generation = read_generation(authority_of(arguments_), follower);
+      AHEAD_TRY(generation);
+      order.revocations.push_back(
+          {.name = follower, .generation = generation_after(*generation, 0)});
+      if (standby_.answers(group.servers[i])) continue;
+      order.left_out.push_back(group.numbers[i]);
+      numbers.insert(group.numbers[i]);
+    }
+  }
+  numbers.erase(0);
+  for (const ServerId number : numbers) order.revocations.push_back({.serial = number});
+  return order;
+}
+
+Status Promoter::deliver(PromoteStandby order) {
+  const auto authority = Authority::load(authority_of(arguments_));
+  AHEAD_TRY(authority);
+  const std::string folder = folder_of_site(arguments_.text("DIR"), site_ + 1);
+  for (const ServerId number : order.left_out) {
+    std::cerr << "Server " << number
+              << " has not answered, and is no part of the new site. Replace it "
+              << "with `ahead cluster add`.\n";
+    std::erase_if(standby_.servers, [&](const auto& server) { return server.number == number; });
+    AHEAD_TRY(remove_tree(concat(folder, "/addresses/", number)));
+  }
+  // The first round gives each its order, and the later ones see that it has been carried out.
+  return retry_for(patience_, [&]() -> Status {
+    std::vector<Pending<PromoteStandby>> asked;
+    for (const SiteSurvey::Server& server : standby_.servers) {
+      const auto credentials =
+          authority->issue_server(server.number, {Address::parse(server.address)->host});
+      AHEAD_TRY(credentials);
+      order.certificate = credentials->certificate;
+      order.key = credentials->key;
+      asked.push_back(standby_.caller->ask(control_address_of(server.address), order));
+    }
+    bool have_all_begun = true;
+    for (size_t i = 0; i < asked.size(); i++) {
+      const auto& status = standby_.servers[i].status = asked[i].wait(kAnswerWithin);
+      have_all_begun &= status && !status->is_standby;
+    }
+    AHEAD_TRY(check_all_answer(standby_));
+    return have_all_begun ? Status() : Error{EAGAIN, "its servers are still applying the cut"};
+  });
+}
+
+Result<Promotion> Promoter::await_service() const {
+  std::optional<Promotion> promotion;
+  const Status served = retry_for(patience_, [&]() -> Status {
+    const auto survey = VolumeSurvey::take(arguments_, false);
+    AHEAD_TRY(survey);
+    if (survey->table.site() == 0) return Error{EAGAIN, "its groups are still being founded"};
+    promotion = survey->table.sites->promotion;
+    return survey->check_served();
+  });
+  if (served) return *promotion;
+  return Error{served.error().code, "the standby is promoted, but does not serve everything yet: " +
+                                        served.error().message};
+}
+
+void Promoter::undo() {
+  standby_.ask(FreezeStandby{false}, kAnswerWithin);
+  main_.ask(CloseSite{false}, kAnswerWithin);
+}
+
+Status Promoter::cancel() {
+  if (standby_.servers.empty()) return Error{ENOENT, "the share has no standby"};
+  standby_.ask(AskSite{}, kAnswerWithin);
+  const auto is_promoted = [](const auto& server) {
+    return server.status && !server.status->is_standby;
+  };
+  if (::access(order_file().c_str(), F_OK) == 0 ||
+      std::ranges::any_of(standby_.servers, is_promoted))
+    return Error{EALREADY, "it is too late for that: finish the promotion"};
+  undo();
+  AHEAD_TRY(check_all_answer(main_));
+  return check_all_answer(standby_);
+}
+
+}  // namespace
+
+Result<Promotion> promote_standby(const Arguments& arguments) {
+  auto promoter = Promoter::begin(arguments);
+  AHEAD_TRY(promoter);
+  return promoter->promote();
+}
+
+Status cancel_promotion(const Arguments& arguments) {
+  auto promoter = Promoter::begin(arguments);
+  AHEAD_TRY(promoter);
+  return promoter->cancel();
+}
+
+}  // namespace ahead::tools

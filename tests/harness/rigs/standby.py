@@ -1,0 +1,75 @@
+"""For labs that have a standby site."""
+import json
+import subprocess
+import threading
+import urllib.request
+
+from .. import ahead, eventually
+from ..lab import BIN
+
+# Line i of b/log is written only after line i of a/log, and shown only after both.
+WRITER = "for ((i = 1; ; i++)); do [ -e {stop} ] && break; echo $i >>a/log; echo $i >>b/log; echo $i; sleep 0.01; done"
+
+
+def standby(lab, words, status=0):
+    """As in standby(lab, "promote --old-site-is-off")."""
+    verb, _, rest = words.partition(" ")
+    return ahead(f"standby {verb} {lab.folder} {rest}", status=status)
+
+
+def on_standby(lab, which, action):
+    subprocess.run([BIN / "ahead-lab", "server", lab.folder / "standby", str(which), action], check=True)
+
+
+def states(lab):
+    return [server["state"] for server in json.loads(standby(lab, "status --json", None).output)["servers"]]
+
+
+def sync(client, status=0, patience="100s"):
+    return ahead(f"sync {client.mount} --standby --patience {patience}", status=status)
+
+
+def metrics_of(address):
+    with urllib.request.urlopen(f"http://{address}/metrics", timeout=30) as page:
+        return {line.split()[0]: float(line.split()[1]) for line in page.read().decode().splitlines() if line[0] != "#"}
+
+
+def await_following(client):
+    """After a promotion that lacks what it has seen, its daemon runs afresh."""
+    eventually(lambda: (client.folder / "log").read_text().partition("starting afresh")[2].count("mounted at"), 100)
+
+
+def two_volumes(lab):
+    lab.volume("create", "a", group=1), lab.volume("create", "b", group=lab.groups)
+
+
+def lines_of(client, path):
+    numbers = [int(word) for word in client.plain(f"cat {path}").output.split()]
+    assert numbers == list(range(1, len(numbers) + 1)), f"{path} has a gap or a double"
+    return len(numbers)
+
+
+class Writer:
+    """A job that appends to two volumes in turn. `shown` is the last line that it has been told is saved."""
+
+    def __init__(self, client):
+        self._stop, self.shown = client.lab.scratch / "stop", 0
+        self.job = client.start(WRITER.format(stop=self._stop), "--relay-output")
+        self.job.expects_outage = True
+        self._reader = threading.Thread(target=self._read, daemon=True)
+        self._reader.start()
+
+    def _read(self):
+        for line in self.job.process.stdout:
+            self.shown = int(line)
+
+    def await_more(self, lines=20):
+        goal = self.shown + lines
+        eventually(lambda: self.shown >= goal, 100)
+
+    def finish(self, status=0):
+        if status == 0:
+            self._stop.touch()
+        self._reader.join(100)
+        assert not self._reader.is_alive(), "the job goes on"
+        assert self.job.process.wait(100) == status, self.job.errors
