@@ -191,6 +191,8 @@ three entries below are the place to start.
 | [handlers-return-through-the-runtime](handlers-return-through-the-runtime.md) | Why is `rt_sigreturn` trapped? |
 | [cliffs-of-processes](cliffs-of-processes.md) | Why were LMDB, shells with job control and large parents slow? |
 | [sparse-files](sparse-files.md) | Who counts a sparse file's holes, and what inode numbers does a 32-bit tool see? |
+| [looks-without-waits](looks-without-waits.md) | Why need a read of `/proc/meminfo` not wait, and why did each `flock` take a turn? |
+| [guessed-free-space](guessed-free-space.md) | How can `rm -r` ask for the free space without a round trip? |
 | [mapped-installed-files](mapped-installed-files.md) | Why did rustc wait after every guess? |
 | [looks-at-cgroups](looks-at-cgroups.md) | How does a look at `/proc/self/cgroup` run ahead, and why does `/proc/meminfo` not? |
 | [watchers](watchers.md) | How does inotify come to hear of a change that never passed through the kernel? |

@@ -34,7 +34,7 @@ and the call always asks the servers, once the job's changes are saved.
 | In a job, before that | 0.16 to 0.18 s | 0.16 to 0.30 s |
 | On the mount | 0.02 to 0.06 s | 0.09 to 0.11 s |
 
-That is one round trip. To win it back, the free space would have to become a fact that can be guessed, and it changes with every colleague's write.
+That is one round trip. To win it back, the free space would have to become a fact that can be guessed, and it changes with every colleague's write. [It since has.](guessed-free-space.md)
 `test_fstatfs_describes_the_mount` no longer asserts that the call does not wait.
 
 ## `sysinfo` cannot be exact

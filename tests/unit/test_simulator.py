@@ -66,7 +66,8 @@ def test_a_planted_ordering_bug_is_caught(bug, finding):
     assert done.returncode == 1 and finding in done.stdout
 
 
-@pytest.mark.parametrize("rule", ["dates", "dates-are-early", "repeats", "holds", "checks", "reported-reads"])
+@pytest.mark.parametrize("rule", ["dates", "dates-are-early", "repeats", "holds", "checks", "reported-reads", "barriers", "live-looks",
+                                  "live-looks-wait"])
 def test_a_job_that_breaks_a_rule_of_dates_and_holds_is_caught(rule):
     done = subprocess.run([BIN.parent / "tests/simulate-dates", "1", "300"], env={**os.environ, "SIMULATE": rule},
                           capture_output=True, text=True)

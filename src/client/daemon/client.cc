@@ -370,6 +370,7 @@ class Daemon final : public Client {
   Result<Space> space(Ino in) override {
     const auto reply = ask(FetchSpace{in});
     AHEAD_TRY(reply);
+    call<bool>([&](auto done) { engine_.note_space(volume_of(in), reply->space), done(true); });
     return reply->space.value_or(Space{});
   }
 

@@ -11,6 +11,7 @@
 #include "client/daemon/cached_folders.h"
 #include "client/daemon/job_notes.h"
 #include "client/daemon/saved_members.h"
+#include "wire/protocol/space.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
@@ -412,6 +413,7 @@ void Engine::note_uses(const Batch& batch, Usage* usage) {
     }
     if (just_accessed != Ino::none) note_use(just_accessed, Aspect::access, usage);
     const Guess& guess = std::get<Guess>(*step);
+    if (guess.aspect == kFreeSpace) continue;
     if (guess.aspect == Aspect::access) {
       accessed = guess.ino;
     } else if (guess.aspect != Aspect::name || std::exchange(last_folder, guess.ino) != guess.ino) {
@@ -441,9 +443,16 @@ void Engine::note_use(Ino ino, Aspect aspect, Usage* usage) {
 void Engine::note_wrong(const Batch& batch, const Verdict& verdict) {
   for_each_wrong_guess(batch, verdict, [&](const Guess& guess) {
     const auto inode = cache_.index().last_known(guess.ino);
-    if (!inode) return;
+    if (!inode || guess.aspect == kFreeSpace) return;
     prefetcher_.guessed_wrong(inode->is_folder() ? guess.ino : cache_.index().home_of(guess.ino));
   });
+}
+
+void Engine::note_space(VolumeId volume, const std::optional<Space>& space) {
+  const bool can_be_guessed =
+      space && !stopped() && router().link(volume).version() >= kFreeSpaceGuessVersion;
+  cache_.index().lease_table().space[uint32_t(volume)] =
+      can_be_guessed ? figure_of(*space).value() : 0;
 }
 
 void Engine::take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done) {

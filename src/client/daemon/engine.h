@@ -79,6 +79,8 @@ class Engine {
   ClosedFiles& closed_files() { return closed_files_; }
   JobDeadlines& job_deadlines() { return job_deadlines_; }
   const QuotaRooms& rooms() const { return rooms_; }
+  // For jobs to guess: see LeaseTable::space.
+  void note_space(VolumeId volume, const std::optional<Space>& space);
   Fetcher& fetcher() { return fetcher_; }
   Prefetcher& prefetcher() { return prefetcher_; }
   DemandFetcher& demand_fetcher() { return demand_fetcher_; }

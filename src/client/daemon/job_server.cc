@@ -282,6 +282,7 @@ void JobServer::refresh_space() {
   next_space_ = Clock::now() + std::chrono::seconds(3);
   engine_.fetcher().fetch({FetchSpace{}}, [this](Fetcher::Outcome& outcome) {
     space_ = outcome.last.space;
+    engine_.note_space(VolumeId::root, space_);
     for (const JobPtr& job : jobs_) job->space = space_;
   });
 }

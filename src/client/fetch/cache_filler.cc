@@ -5,6 +5,7 @@
 
 #include "fs/cached_xattrs.h"
 #include "fs/content/draft.h"
+#include "fs/free_space.h"
 #include "wire/protocol/steps.h"
 #include "wire/protocol/xattrs.h"
 
@@ -230,6 +231,11 @@ void CacheFiller::keep_written_xattrs(const Batch& batch) {
 
 // The corrections that come with the verdict then fill these in again.
 void CacheFiller::forget(const Guess& wrong) {
+  if (wrong.aspect == kFreeSpace) {
+    uint64_t figure = wrong.value;  // and the next statfs asks
+    index_.lease_table().space[uint32_t(volume_of(wrong.ino))].compare_exchange_strong(figure, 0);
+    return;
+  }
   if (wrong.aspect == Aspect::name && wrong.name != "..") {
     if (cache_.view().find_name(wrong.ino, wrong.name) == Ino{wrong.value}) {
       index_.forget_name(wrong.ino, wrong.name);

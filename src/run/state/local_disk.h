@@ -34,9 +34,14 @@ enum class Zone : uint8_t {
   // The few settings there that libraries read as nearly every program starts. A look is repeated
   // by reading the text again.
   setting,
-  // The parts that tell what outsiders have done: their processes, locks, sockets and devices, the
-  // mounts, the load, and all other settings. A look there waits until its process is committed.
+  // The parts that tell what outsiders have done: their processes and devices, the load, the free
+  // memory, and all other settings. A look there cannot be repeated.
   live,
+  // The parts that would lack the job's own held steps, such as the tables of locks and sockets and
+  // whatever an outsider's links lead to, and the tracing files, which a read can empty. A look
+  // there
+  // waits until its process is committed.
+  awaited,
   // Nobody, since the file has no name and never will.
   own,
   // The job's $TMPDIR, for as long as it is guarded: see run/supervisor/output/temp_guard.h.
@@ -45,7 +50,7 @@ enum class Zone : uint8_t {
   declared,
 };
 
-constexpr bool is_kernels(Zone zone) { return zone >= Zone::kernel && zone <= Zone::live; }
+constexpr bool is_kernels(Zone zone) { return zone >= Zone::kernel && zone <= Zone::awaited; }
 
 inline bool is_own_or_declared(Zone zone) { return zone >= Zone::own; }
 

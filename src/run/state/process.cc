@@ -276,6 +276,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
            .limits = limits,
            .dispositions = dispositions,
            .sent_child_signals = sent_child_signals,
+           .adopts_orphans = adopts_orphans,
            .follows_guesses = speculative()};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;

@@ -84,6 +84,7 @@ struct Checkpoint {
   KeptLimits limits;                // likewise
   Dispositions dispositions;        // likewise
   uint32_t sent_child_signals = 0;  // likewise
+  bool adopts_orphans = false;      // likewise
   Time noticed = 0;                 // by the supervisor
   uint64_t cost = 0;
   uint64_t faults = 0;         // that its process had taken

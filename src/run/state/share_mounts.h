@@ -24,6 +24,7 @@ struct ShareMount {
   Ino root;
   std::atomic<uint64_t> kernel_id;  // as in the table of mounts: several may have one point
   std::atomic<uint8_t> options;
+  std::atomic<uint16_t> statfs_flags;
 };
 
 // A mount of anything on a name of the share.

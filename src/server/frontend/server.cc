@@ -1,4 +1,5 @@
 #include "server/frontend/server.h"
+#include "server/frontend/reading/disk_space.h"
 
 #include <openssl/rand.h>
 
@@ -480,6 +481,11 @@ class RunningServer final : public Server, private LogListener {
       };
     }
     options.site = options.table ? options.table->site() : directory_.table()->site();
+    options.disk_space = [this] {
+      Space space = disk_space_for_users(store_);
+      if (!log_.has_room()) space.free_bytes = 0;
+      return space;
+    };
     options.has_other_volumes = [this] { return directory_.table()->volumes.size() > 1; };
     if (clock_) options.knows_the_time = [clock = clock_] { return clock->was_told(); };
     options.send_to_volume = std::bind_front(&VolumeLinks::send, links);

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "fs/blocks.h"
+#include "fs/free_space.h"
 
 namespace ahead::server {
 namespace {
@@ -58,6 +59,10 @@ void Backdating::note_hold(const Batch& batch, Time length) {
   for (StepReader reader(batch.steps); const Step* step = reader.next();) {
     const Guess* const guess = std::get_if<Guess>(step);
     if (!guess) continue;
+    if (guess->aspect == kFreeSpace) {
+      hold(Use::space, Ino::root);
+      continue;
+    }
     if (guess->aspect != Aspect::content) hold(Use::access, guess->ino);
     if (guess->aspect == Aspect::attributes) hold(Use::status, guess->ino);
     if (guess->aspect == Aspect::content || guess->aspect == Aspect::name)
@@ -127,6 +132,10 @@ void DateCheck::judge(uint32_t step, Time last_touch) {
 }
 
 void DateCheck::check(uint32_t step, const Guess& guess) {
+  if (guess.aspect == kFreeSpace) {
+    note(Use::space, Ino::root);
+    if (step < dated_steps_) judge(step, last(Use::refilled, Ino::root));  // it may have come back
+  }
   if (guess.aspect == Aspect::access) note(Use::access, guess.ino);
   if (guess.aspect != Aspect::name) return;
   const bool is_dated = step < dated_steps_;
@@ -145,6 +154,11 @@ bool DateCheck::note_search(Ino folder) {
   note(Use::access, folder);
   return dated_steps_ > 0 &&
          std::max(last(Use::restored, folder), last(Use::new_mode, folder)) > date_;
+}
+
+void DateCheck::check_new_space(uint32_t step) {
+  if (step < dated_steps_) judge(step, last(Use::space, Ino::root));
+  note_if_made(Use::refilled, Ino::root);
 }
 
 void DateCheck::note_stat_of_folder(Ino folder) { note(Use::status, folder); }

@@ -58,6 +58,8 @@ class Backdating {
     tree,      // see note_tree()
     name,      // a mutation has asked about it, or with no name about its folder's being empty
     restored,  // it has got a value that it may have had before; with no name, some name there has
+    space,     // of the volume: a job has guessed the free space
+    refilled,  // of the volume: a change has altered what some quota shows of that
     // The rest are for Batch::alive_at, and have the time of their batch's first arrival.
     arrived,   // of a file: any change
     block,     // of a file: a write at an offset has changed it
@@ -94,6 +96,8 @@ class DateCheck {
   void note_emptiness_asked(Ino folder);
   // For one that is going to be made, and for any lock.
   void check(uint32_t step, const Mutation& mutation, const Plan& plan, StateCache& state);
+  // That mutation, which has been made, has changed what statfs shows.
+  void check_new_space(uint32_t step);
 
   // The batch has passed. One that is set aside has changed nothing yet, and must not make late the
   // very batches that it is waiting for.

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "fs/free_space.h"
 #include "server/store/access.h"
 #include "wire/protocol/steps.h"
 
@@ -19,6 +20,7 @@ class Corrections {
 
   // Returns who last changed what the step is about, if the user may know.
   uint32_t tell(const Guess& guess) {
+    if (guess.aspect == kFreeSpace) return 0;
     if (guess.aspect == Aspect::name) tell_name(guess.ino, guess.name);
     const InodeRow* const row = tell_inode(guess.ino);
     return row ? row->changed_by : 0;

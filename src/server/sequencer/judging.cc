@@ -24,7 +24,8 @@ struct Sequencer::Trial {
                batch),
         transaction(state, stamper, date_check, stamps, all.long_writes_, all.lock_turns_,
                     all.lost_mappings_, all.wall_turns_, caller, batch, all.disk_full_,
-                    all.disk_full_ && all.state_.log().has_spent_reserve()) {}
+                    all.disk_full_ && all.state_.log().has_spent_reserve(),
+                    all.options_.disk_space) {}
   Trial(const Trial&) = delete;
   ~Trial() { state.undo(); }
 

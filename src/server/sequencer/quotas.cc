@@ -196,10 +196,24 @@ void UsageMeter::add(uint32_t uid, int64_t bytes, int64_t files) {
   if (!changed_volume_) changed_volume_ = &change_usage(state_, QuotaId::volume);
   if (!changed_owner_ || changed_uid_ != uid) changed_owner_ = &change_usage(state_, QuotaId{uid});
   changed_uid_ = uid;
+  if (!each_user_) each_user_ = state_.find(usage_key(QuotaId::each_user));
   for (UsageRow* const row : {changed_volume_, changed_owner_}) {
+    const auto shown = [&] {
+      const auto quota = row == changed_volume_ ? allowance_of(uid, nullptr, nullptr, row)
+                                                : allowance_of(uid, row, *each_user_, nullptr);
+      return quota ? rounded_free_units(quota->room) : 0;
+    };
+    const uint64_t before = shown();
     row->bytes += bytes;
     row->files += files;
+    has_changed_figure_ |= shown() != before;
   }
+}
+
+SpaceFigure UsageMeter::figure(const Space& disk) {
+  const auto row = [&](QuotaId id) { return state_.find(usage_key(id)); };
+  return figure_of(space_for(user_.uid, row(QuotaId{user_.uid}), row(QuotaId::each_user),
+                             row(QuotaId::volume), disk));
 }
 
 }  // namespace ahead::server

@@ -11,6 +11,7 @@
 
 #include "fs/content/draft.h"
 #include "server/sequencer/state/state_cache.h"
+#include "wire/protocol/space.h"
 
 namespace ahead::server {
 
@@ -37,6 +38,11 @@ class UsageMeter {
   void note_xattrs(const Inode& inode, size_t new_bytes);
   // Whether some mutation took more room than there was. The batch must then fail.
   bool is_exceeded() const { return excess_ > 0; }
+
+  // What statfs would show this batch's user now.
+  SpaceFigure figure(const Space& disk);
+  // Whether a mutation has changed that for any user.
+  bool has_changed_figure() const { return has_changed_figure_; }
 
   // Whether a write has filled a hole is known only once the batch's content has been worked out.
   // So each write is noted, after note(), and the second of these then takes the true counts. If
@@ -75,6 +81,7 @@ class UsageMeter {
   UsageRow* changed_owner_ = nullptr;
   uint32_t changed_uid_ = 0;
   uint32_t last_uid_ = user_.uid;
+  bool has_changed_figure_ = false;
   uint64_t excess_ = 0;  // bytes
   std::vector<NotedWrite> writes_;
 };

@@ -67,6 +67,7 @@ class Sequencer {
     bool holds_revocations = false;  // for the whole share, as the root volume does
     // Whether the time of day that its thread reads next will be the share's.
     std::function<bool()> knows_the_time = [] { return true; };
+    std::function<Space()> disk_space = [] { return Space{}; };  // as FetchSpace finds it
     // For a share that is new.
     ClusterId cluster{};
     Inode root;

@@ -28,7 +28,7 @@ class Transaction final : private View {
   Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check, StampCheck& stamps,
               LongWrites& long_writes, LockTurns& lock_turns, LostMappings& lost_mappings,
               WallTurns& wall_turns, const Caller& caller, const Batch& batch, bool disk_full,
-              bool has_spent_reserve);
+              bool has_spent_reserve, const std::function<Space()>& disk_space);
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   // Guesses about other volumes are passed over if they have been checked there. If not, it stops
@@ -82,6 +82,7 @@ class Transaction final : private View {
   const InodeRow* reach(Ino ino);
   void give_up(uint32_t step);
   bool holds(const Guess& guess);
+  bool holds_space(const Guess& guess);
   int make(const Mutation& proposed);
   bool takes_room(const Mutation& mutation);
   int check_new_ino(Ino ino);
@@ -110,6 +111,8 @@ class Transaction final : private View {
   const SessionId session_;
   const Batch& batch_;
   const bool disk_full_, has_spent_reserve_;
+  const std::function<Space()>& disk_space_;
+  std::optional<SpaceFigure> space_;  // once it has been guessed
   Reach reach_;
   UsageMeter meter_{state_, user_, batch_.has_returned};
   const InodeRow* searched_ = nullptr;  // for the last name, if nothing has changed since

@@ -1,5 +1,6 @@
 #include "server/store/usage.h"
 
+#include "fs/free_space.h"
 #include "fs/holes.h"
 
 namespace ahead::server {
@@ -50,11 +51,20 @@ Space space_for(const State& state, uint32_t uid, Space disk) {
   const auto own = state.get(usage_key(QuotaId{uid}));
   const auto each_user = state.get(usage_key(QuotaId::each_user));
   const auto volume = state.get(usage_key(QuotaId::volume));
-  const auto allowance =
-      allowance_of(uid, pointer_to(own), pointer_to(each_user), pointer_to(volume));
   if (volume) disk.inodes = count_inodes(*volume, disk.inodes);
-  if (!allowance || allowance->room > disk.free_bytes) return disk;
-  return {.total_bytes = allowance->limit, .free_bytes = allowance->room, .inodes = disk.inodes};
+  return space_for(uid, pointer_to(own), pointer_to(each_user), pointer_to(volume), disk);
+}
+
+Space space_for(uint32_t uid, const UsageRow* own, const UsageRow* each_user,
+                const UsageRow* volume, Space disk) {
+  for (const auto& quota :
+       {allowance_of(uid, nullptr, nullptr, volume), allowance_of(uid, own, each_user, nullptr)}) {
+    if (!quota) continue;
+    if (rounded_free_units(quota->room) <= rounded_free_units(disk.free_bytes))
+      disk.total_bytes = quota->limit;
+    disk.free_bytes = std::min(disk.free_bytes, quota->room);
+  }
+  return disk;
 }
 
 QuotaReport list_quotas(const State& state, const Identity& user) {

@@ -25,6 +25,9 @@ std::optional<Allowance> allowance_of(uint32_t uid, const UsageRow* own, const U
 
 // The disk's figures, or those of the quota that the user will meet first.
 Space space_for(const State& state, uint32_t uid, Space disk);
+// The same from those rows. Its SpaceFigure changes only if that of the disk or of one quota does.
+Space space_for(uint32_t uid, const UsageRow* own, const UsageRow* each_user,
+                const UsageRow* volume, Space disk);
 QuotaReport list_quotas(const State& state, const Identity& user);
 
 // Fills in the members that are about quotas.

@@ -98,6 +98,8 @@ struct LeaseTable {
   // be changed there, and those whose claims somebody is waiting for.
   std::atomic<bool> grants_claims;
   FileFilter<1 << 16> opened, opened_to_write, recalled;
+  // Each volume's SpaceFigure as last heard, for jobs to guess. It is 0 if they must ask instead.
+  std::atomic<uint64_t> space[kMaxVolumes];
 };
 
 // The mount, or one job.
@@ -179,6 +181,7 @@ class LeaseView {
   }
 
   bool agrees(const LeaseTable::Entry& entry, const Guess& guess) const {
+    if (guess.aspect > Aspect::attributes) return false;  // free space is never leased
     if (guess.aspect != Aspect::name) return entry.has(guess.aspect, guess.value);
     if (Inode folder; guess.name == "..") {
       return cache_.find_inode(guess.ino, folder) && folder.parent == Ino{guess.value} &&

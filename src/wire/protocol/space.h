@@ -1,16 +1,13 @@
 #pragma once
 
+#include "fs/free_space.h"
 #include "wire/protocol/requests.h"
 
 namespace ahead::inline wire {
 
+inline SpaceFigure figure_of(const Space& space) { return {space.total_bytes, space.free_bytes}; }
+
 // Fills in a struct statfs or statvfs.
-void describe_space(const Space& space, auto& report) {
-  constexpr uint64_t kUnit = 4 * kKiB;
-  report.f_bsize = report.f_frsize = kUnit;
-  // Only the disks limit the number of files.
-  report.f_blocks = report.f_files = space.total_bytes / kUnit;
-  report.f_bfree = report.f_bavail = report.f_ffree = space.free_bytes / kUnit;
-}
+void describe_space(const Space& space, auto& report) { figure_of(space).describe(report); }
 
 }  // namespace ahead::inline wire

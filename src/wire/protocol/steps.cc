@@ -1,5 +1,6 @@
 #include "wire/protocol/steps.h"
 
+#include "fs/free_space.h"
 #include "wire/protocol/named_links.h"
 
 namespace ahead::inline wire {
@@ -114,7 +115,7 @@ void StepWriter::add(const Mutation& mutation) {
   if (tag < kFirstVerb) {
     Guess& guess = step_.emplace<Guess>();
     guess.aspect = Aspect{tag};
-    decoder.require(guess.aspect <= Aspect::attributes);
+    decoder.require(guess.aspect <= kFreeSpace);
     guess_fields(decoder, guess, context_);
   } else {
     Mutation& mutation = step_.emplace<Mutation>();

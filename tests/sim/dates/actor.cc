@@ -26,7 +26,7 @@ void Actor::begin_batch() {
     return;
   }
   if (look_under_lease()) return pause_then([this] { begin_batch(); });
-  end_ = begin_, effect_.reset();
+  end_ = begin_, behind_end_ = 0, effect_.reset();
   date_ = sequencer_clock_.earliest(now());
   run_ahead();
 }
@@ -44,25 +44,48 @@ bool Actor::look_under_lease() {
   return true;
 }
 
+void Actor::take_look(size_t index) {
+  Trial::Step& step = program_[index];
+  if (step.is_local) {
+    flips_seen_[index] = trial_.local_flips[step.owner];
+    step.is_up = flips_seen_[index] % 2;
+  } else {
+    guessed_[index] = cached_[step.owner];
+    step.is_up = guessed_[index] != Ino::none;
+  }
+}
+
 void Actor::run_ahead() {
-  // A change that follows an effect goes behind a barrier.
-  if (end_ == program_.size() || (effect_ && !program_[end_].is_look) ||
-      (waits_ && end_ > begin_)) {
+  if (effect_ && raises_barriers_ && !waits_) {
+    behind_end_ = end_;
+    behind_date_ = sequencer_clock_.earliest(now());
+    return run_behind_barrier();
+  }
+  // A change that follows an effect goes behind a barrier, and a live look waits for it.
+  const bool must_follow_effect =
+      effect_ && end_ < program_.size() &&
+      (!program_[end_].is_look || (program_[end_].is_live && !is_planted("live-looks-wait")));
+  if (end_ == program_.size() || must_follow_effect || (waits_ && end_ > begin_)) {
     if (is_planted("dates-are-early")) date_ = sequencer_clock_.earliest(now());
     return send();
   }
-  Trial::Step& step = program_[end_];
-  if (step.is_local && step.is_look) {
-    flips_seen_[end_] = trial_.local_flips[step.owner];
-    step.is_up = flips_seen_[end_] % 2;
-  } else if (step.is_local) {
+  if (program_[end_].is_look) {
+    take_look(end_);
+  } else if (program_[end_].is_local) {
     effect_ = end_;
-  } else if (step.is_look) {
-    guessed_[end_] = cached_[step.owner];
-    step.is_up = guessed_[end_] != Ino::none;
   }
   end_++;
   pause_then([this] { run_ahead(); });
+}
+
+// Looks, guesses and changes to the share all go into one batch, with no check.
+void Actor::run_behind_barrier() {
+  if (behind_end_ == program_.size()) return send();
+  const Trial::Step& step = program_[behind_end_];
+  if (step.is_live || (step.is_local && !step.is_look)) return send();
+  if (step.is_look) take_look(behind_end_);
+  behind_end_++;
+  pause_then([this] { run_behind_barrier(); });
 }
 
 void Actor::send() {
@@ -106,8 +129,16 @@ void Actor::judge(const Verdict& verdict, Time sent) {
   if (const Conflict& first = verdict.conflicts.front(); first.is_about_date()) {
     first.error == Conflict::kLate ? count("late batches") : count("dates that were too early");
     date_ = sequencer_clock_.earliest(now());
-    if (is_planted("repeats") || looks_still_hold(begin_, effect_.value_or(end_))) return send();
-    count("looks that had changed");
+    const size_t dated_end = effect_.value_or(end_);
+    const bool has_live_look = std::any_of(&program_[begin_], program_.data() + dated_end,
+                                           [](const Trial::Step& step) { return step.is_live; });
+    if (has_live_look && !is_planted("live-looks")) {
+      count("live looks that were taken again");
+    } else if (is_planted("repeats") || looks_still_hold(begin_, dated_end)) {
+      return send();
+    } else {
+      count("looks that had changed");
+    }
   } else {
     expect(first.error == 0, "a change was refused: ", first.error);
     count("wrong guesses");
@@ -133,13 +164,21 @@ void Actor::make_effect(Time held_until) {
     if (has_guesses) has_lapsed ? count("holds that ran out") : count("holds relied on");
     if (has_lapsed || (!looks_still_hold(next, end_) && !is_planted("checks"))) begin_ = next;
   }
+  if (const size_t behind_end = std::exchange(behind_end_, 0); behind_end > end_) {
+    count("batches behind a barrier");
+    if (is_planted("barriers") || looks_still_hold(end_, behind_end)) {
+      end_ = behind_end, date_ = behind_date_, effect_.reset();
+      return send();
+    }
+  }
   begin_batch();
 }
 
 bool Actor::looks_still_hold(size_t from, size_t to) const {
   for (size_t i = from; i < to; i++) {
     const Trial::Step& step = program_[i];
-    if (step.is_local && flips_seen_[i] != trial_.local_flips[step.owner]) return false;
+    if (step.is_local && !step.is_live && flips_seen_[i] != trial_.local_flips[step.owner])
+      return false;
   }
   return true;
 }

@@ -17,6 +17,8 @@ class Actor {
   void begin_batch();
   bool look_under_lease();
   void run_ahead();
+  void take_look(size_t index);
+  void run_behind_barrier();
   void send();
   void judge(const Verdict& verdict, Time sent);
   void make_effect(Time held_until);
@@ -29,6 +31,7 @@ class Actor {
   std::vector<Trial::Step>& program_;
   const uint64_t first_number_;
   const bool waits_ = percent(35);
+  const bool raises_barriers_ = percent(50);  // for what follows an effect; or else it opens checks
   const Time pace_ = one_of({kMillisecond, 10 * kMillisecond, 40 * kMillisecond});
   RemoteClock sequencer_clock_;
   Ino cached_[Trial::kActors] = {};
@@ -38,6 +41,9 @@ class Actor {
   size_t begin_ = 0, end_ = 0;
   std::optional<size_t> effect_;
   Date date_;
+  // The next batch, which has run ahead to `behind_end_` and is not sent until that effect is made.
+  size_t behind_end_ = 0;
+  Date behind_date_;
   std::vector<uint64_t> flips_seen_;  // by each local look
   std::vector<Ino> guessed_;          // by each look at the share
 };

@@ -44,6 +44,7 @@ Trial::Trial(uint64_t its_number, const std::vector<Ino>& new_folders) : number(
       Step step{.is_local = percent(50), .is_look = percent(50), .owner = actor};
       if (step.is_look) {
         step.owner = (actor + 1 + below(kActors - 1)) % kActors;
+        step.is_live = step.is_local && percent(30);
       } else {
         step.is_up = flags[step.is_local] ^= true;
       }

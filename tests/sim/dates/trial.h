@@ -15,8 +15,9 @@ struct Trial {
   struct Step {
     bool is_local = false;
     bool is_look = false;
-    size_t owner = 0;    // of the flag
-    bool is_up = false;  // what it saw, or made the flag
+    bool is_live = false;  // a local look that nobody can repeat, as at /proc/meminfo
+    size_t owner = 0;      // of the flag
+    bool is_up = false;    // what it saw, or made the flag
   };
 
   // Each flag of the share is in one of these folders, which are new, and of different volumes.

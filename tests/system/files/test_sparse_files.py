@@ -60,7 +60,7 @@ for _ in range(60):
     os.fsync(file)
     full = sum(any(os.pread(file, block, (first + n) * block)) for first in (2, 254, 65534) for n in range(10))
     assert os.fstat(file).st_blocks >= 128 * full
-    os.fstatvfs(file)  # for which a job waits until all is saved
+    ctypes.CDLL(None).syncfs(file)  # for which a job waits until all is saved
     assert os.fstat(file).st_blocks == max(128 * full, 1)"""))
     ahead(f"fsck {lab.folder}")
 

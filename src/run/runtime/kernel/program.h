@@ -131,11 +131,12 @@ struct SpawnInheritedState : ExecPersistentState {
   MappingTable* parents_mappings;  // in a vfork child
   uint32_t mapped_pieces;          // no less than the sum of their Mapping::pieces
   bool maps_jobs_memory;           // a region, or a file of the share for real
-  bool shares_memory;   // it has a mapping that is guarded (mm/access.h), or real and of the share
-  bool logs_loads;      // see vfs/mapped_looks.h
-  bool sees_outsiders;  // through a shared mapping that is not guarded
-  bool maps_temporaries;  // and so will, once $TMPDIR is opened
-  bool has_held_output;   // to a stream that the job inherited
+  bool shares_memory;  // it has a mapping that is guarded (mm/access.h), or real and of the share
+  Position unrepeatable_look_at;  // the anchor of its last: see log_unrepeatable_look()
+  bool logs_loads;                // see vfs/mapped_looks.h
+  bool sees_outsiders;            // through a shared mapping that is not guarded
+  bool maps_temporaries;          // and so will, once $TMPDIR is opened
+  bool has_held_output;           // to a stream that the job inherited
   size_t timer_count;
   size_t interest_count;
   uint32_t epoll_sets;

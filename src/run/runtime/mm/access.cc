@@ -312,9 +312,9 @@ void settle_shared_memory() {
   const auto log_loads = [](MappingTable* table) {
     return !table || !table->summary.has_logged_files || table->looks.log_loads();
   };
-  const bool has_unordered_loads = program().has_system_v_memory || may_load_from_outsiders() ||
-                                   !log_loads(program().mappings) ||
-                                   !log_loads(program().parents_mappings);
+  const bool has_unordered_loads =
+      program().has_system_v_memory || (may_load_from_outsiders() && !log_unrepeatable_look()) ||
+      !log_loads(program().mappings) || !log_loads(program().parents_mappings);
   if (has_unordered_loads && !is_committed())
     retry_on_restart([] { return wait_until_committed("shared memory"); });
   if (!program().mappings || !program().shares_memory) return;

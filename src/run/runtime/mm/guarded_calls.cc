@@ -10,6 +10,7 @@
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/claimed_calls.h"
 #include "run/runtime/mm/dead_mount.h"
+#include "run/runtime/mm/pointer_arguments.h"
 
 namespace ahead::run {
 namespace {
@@ -64,27 +65,6 @@ bool parts_are_guarded(const iovec* parts, size_t count) {
                      [](const iovec& part) { return guarded_at(part.iov_base); });
 }
 
-// Registers beyond a call's arguments often still point at the semaphore that was last used, which
-// would pin the process for nothing. So these common calls are known by their last pointer.
-size_t argument_count(long number) {
-  constexpr std::pair<int16_t, uint8_t> kCounts[] = {
-      {SYS_read, 3},         {SYS_write, 3},      {SYS_readv, 3},     {SYS_writev, 3},
-      {SYS_pread64, 4},      {SYS_pwrite64, 4},   {SYS_open, 1},      {SYS_openat, 2},
-      {SYS_close, 0},        {SYS_stat, 2},       {SYS_lstat, 2},     {SYS_fstat, 2},
-      {SYS_newfstatat, 3},   {SYS_lseek, 0},      {SYS_fcntl, 3},     {SYS_ioctl, 3},
-      {SYS_access, 1},       {SYS_getdents64, 2}, {SYS_poll, 1},      {SYS_epoll_wait, 2},
-      {SYS_getpid, 0},       {SYS_gettid, 0},     {SYS_getppid, 0},   {SYS_rt_sigprocmask, 3},
-      {SYS_rt_sigaction, 3}, {SYS_unlink, 1},     {SYS_link, 2},      {SYS_rename, 2},
-      {SYS_mkdir, 1},        {SYS_readlink, 2},   {SYS_getcwd, 1},    {SYS_chdir, 1},
-      {SYS_fsync, 0},        {SYS_fdatasync, 0},  {SYS_ftruncate, 0}, {SYS_flock, 0},
-      {SYS_fchmod, 0},       {SYS_fchown, 0},     {SYS_dup, 0},       {SYS_dup2, 0},
-      {SYS_pipe2, 1},        {SYS_wait4, 4},      {SYS_kill, 0},      {SYS_tgkill, 0},
-      {SYS_vfork, 0},        {SYS_execve, 3},     {SYS_clone, 4},     {SYS_clock_nanosleep, 4},
-      {SYS_exit, 0},         {SYS_exit_group, 0}, {SYS_getrandom, 1}, {SYS_clock_gettime, 2}};
-  const auto* found = std::ranges::find(kCounts, number, &std::pair<int16_t, uint8_t>::first);
-  return found == std::end(kCounts) ? 6 : found->second;
-}
-
 bool touches_guarded(const SyscallArgs& call) {
   // These take addresses that they do not touch, or see to that themselves.
   constexpr long kOnMappings[] = {SYS_mmap,  SYS_munmap,  SYS_mprotect, SYS_pkey_mprotect,
@@ -97,10 +77,14 @@ bool touches_guarded(const SyscallArgs& call) {
     return std::ranges::count(numbers, call.number) > 0;
   };
   const auto is_guarded = [](long word) { return guarded_at(reinterpret_cast<void*>(word)); };
+  const auto advice = static_cast<unsigned>(call.arguments[2]);
   const bool is_hint =
-      call.number == SYS_madvise && static_cast<unsigned>(call.arguments[2]) <= MADV_WILLNEED;
+      call.number == SYS_madvise &&
+      (advice <= MADV_WILLNEED || advice == MADV_HUGEPAGE || advice == MADV_NOHUGEPAGE ||
+       advice == MADV_DONTDUMP || advice == MADV_DODUMP);
   if (is_one_of(kOnMappings) || is_hint) return false;
-  if (std::any_of(call.arguments, call.arguments + argument_count(call.number), is_guarded) ||
+  if (std::any_of(call.arguments, call.arguments + arguments_up_to_last_pointer(call.number),
+                  is_guarded) ||
       is_one_of(kWithMessages))
     return true;
   if (is_one_of(kWithParts))
@@ -150,7 +134,7 @@ bool has_claimed_files() {
 
 long call_with_shared_memory(const SyscallArgs& call, long (*run)(const SyscallArgs&)) {
   if (!has_claimed_files()) return call_with_guarded_memory(call, run);
-  ClaimedArguments arguments(call, argument_count(call.number));
+  ClaimedArguments arguments(call, arguments_up_to_last_pointer(call.number));
   AHEAD_PASS(arguments.prepare());
   return arguments.finish(call_with_guarded_memory(arguments.call(), run));
 }

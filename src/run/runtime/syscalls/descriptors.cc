@@ -24,6 +24,7 @@
 #include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/inherited.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/streams.h"
 #include "run/state/mount_errors.h"
 
@@ -298,7 +299,7 @@ long FileOps::control(int fd, unsigned request, long argument) const {
     return end_kept_session(), 0;
   }
   if (request == FIONREAD)
-    AHEAD_PASS(await_held_streams() ?: await_unseen_steps() ?: await_true_input(fd));
+    AHEAD_PASS(await_held_streams() ?: order_look_for_news() ?: await_true_input(fd));
   // A sender asks this until it is 0, to learn that everything has been taken.
   if (request == TIOCOUTQ) AHEAD_PASS(await_shown_output());
   if (only_asks(request)) return call_now(call);

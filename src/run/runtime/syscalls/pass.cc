@@ -190,8 +190,9 @@ long await_input(const SyscallArgs& call, bool nonblocking) {
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
   if (flags < 0 || (flags & O_ACCMODE) == O_WRONLY) return 0;
   if (nonblocking || flags & O_NONBLOCK) {
-    // The kernel's own answer will do then, since the process is committed.
-    return has_unseen_steps() && is_fed_by_outsiders(fd) ? await_unseen_steps() : -EAGAIN;
+    if (!has_unseen_steps() || !is_fed_by_outsiders(fd)) return -EAGAIN;
+    AHEAD_PASS(order_look_for_news());
+    return sys(SYS_poll, &input, 1, 0) != 0 ? 0 : -EAGAIN;
   }
   // While one thread is in the call itself, the others cannot run ahead.
   if (!program().is_threaded() || times_out(fd)) return 0;
@@ -307,8 +308,21 @@ long pass_at_once(const SyscallArgs& call, std::string_view roles) {
   return translation.run(call_now);
 }
 
+// A change that has no checkpoint has no date, so each look after it is checked, and the change
+// after that takes a turn. That was one round trip for each `flock FILE COMMAND` of a script.
+static long checkpoint_before_unlocking(auto is_closed) {
+  if (program().borrows_memory || actor().may_guess()) return 0;
+  for (const Hold& hold : process().holds) {
+    const Description& held = *hold.description;
+    if (held.holders == 1 && (held.locks[0].taken || held.locks[1].taken) && is_closed(held))
+      return checkpoint_is_cheap() ? take_checkpoint() : 0;
+  }
+  return 0;
+}
+
 long await_saving_before_exit() {
   AHEAD_PASS(await_turn_to_release());
+  AHEAD_PASS(checkpoint_before_unlocking([](const Description&) { return true; }));
   if (!touches_outside() || program().borrows_memory) return 0;
   for (int fd = 0; fd < program().descriptor_end; fd++) AHEAD_PASS(await_earlier_closes(fd));
   return await_unguarded_writes();
@@ -316,6 +330,8 @@ long await_saving_before_exit() {
 
 long await_saving_before_close(int fd) {
   AHEAD_PASS(await_turn_to_release());
+  AHEAD_PASS(checkpoint_before_unlocking(
+      [&](const Description& held) { return held.locked == descriptor(fd).ino; }));
   if (!touches_outside() || program().borrows_memory) return 0;
   AHEAD_PASS(await_earlier_closes(fd));
   const Descriptor& file = descriptor(fd);

@@ -10,6 +10,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/signals.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
@@ -157,7 +158,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
   AHEAD_PASS(pipes);
   ready += pipes;
   // Only an answer needs that, and not a sleep, which each checkpoint of a daemon's interrupts.
-  if (must_order && (ready > 0 || !may_sleep)) AHEAD_PASS(await_unseen_steps());
+  if (must_order && (ready > 0 || !may_sleep)) AHEAD_PASS(order_look_for_news());
 
   long result = 0;
   if (ready == 0) {
@@ -166,7 +167,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
       const JobLock lock;
       stop_polling();
     }
-    if (must_order && may_sleep && result > 0) result = await_unseen_steps() ?: poll_now(theirs);
+    if (must_order && may_sleep && result > 0) result = order_look_for_news() ?: poll_now(theirs);
     // The call will return, and so say that the pipes are not ready.
     if (any_pipe && result > 0) AHEAD_PASS(check_pipes(fds, edges, false, kept = 0));
   } else if (any_theirs) {

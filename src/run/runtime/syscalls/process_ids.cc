@@ -11,6 +11,7 @@
 #include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/processes.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
@@ -61,7 +62,7 @@ long sys_priority(const SyscallArgs& call) {
   const bool is_own = kind == PRIO_PROCESS && (who == 0 || find_thread(who));
   if (call.number == SYS_ioprio_set) program().note_untracked_state();
   if (is_own && call.number == SYS_setpriority) note_own_setting(call);
-  if (!sets) AHEAD_PASS(await_unseen_steps());  // an outsider may have changed it
+  if (!sets) AHEAD_PASS(order_look_for_news());  // an outsider may have changed it
   return sets && !is_own ? pass(real, roles, "changing another process")
                          : pass_at_once(real, roles);
 }

@@ -416,6 +416,18 @@ long sys_setfsuid(uid_t uid) {
   return sys(SYS_getuid);
 }
 
+// Orphans are adopted only as their parent's exit is released, so an earlier exit must not find the
+// flag set. A wrapper such as Bazel's sets it before its first child, and a rollback restores it.
+static long set_subreaper(bool adopts) {
+  Process& me = process();
+  if (const JobLock lock;
+      &me == &actor() && me.children.empty() && me.zombies.empty() && me.former_children.empty())
+    return me.adopts_orphans = adopts, 0;
+  AHEAD_PASS(wait_until_committed("adopting orphans"));
+  me.adopts_orphans = adopts;
+  return 0;
+}
+
 long sys_prctl(const SyscallArgs& call) {
   auto* answer = reinterpret_cast<int*>(call.arguments[1]);
   switch (static_cast<int>(call.arguments[0])) {
@@ -424,9 +436,7 @@ long sys_prctl(const SyscallArgs& call) {
     case PR_GET_PDEATHSIG:
       return give(answer, process().death_signal);
     case PR_SET_CHILD_SUBREAPER:
-      AHEAD_PASS(wait_until_committed("adopting orphans"));
-      process().adopts_orphans = call.arguments[1] != 0;
-      return 0;
+      return set_subreaper(call.arguments[1] != 0);
     case PR_GET_CHILD_SUBREAPER:
       return give<int>(answer, process().adopts_orphans);
     case PR_SET_SECCOMP:

@@ -32,6 +32,17 @@ bool is_own_pipe(int fd) {
 
 bool is_own_stream(int fd) { return own_pipe(fd) && own_pipe(fd)->kind == Pipe::Kind::stream; }
 
+// GNU grep drains its input into /dev/null once it has a match, all through a configure script.
+bool discards_writes(int fd) {
+  struct stat status;
+  if (descriptor(fd).kind != Descriptor::Kind::harmless || sys(SYS_fstat, fd, &status) < 0 ||
+      status.st_rdev != device_number(1, 3))
+    return false;
+  // Linux refuses to splice to anything that appends.
+  const long flags = sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_APPEND);
+  return flags == O_WRONLY || flags == O_RDWR;
+}
+
 // As in Linux, one pipe that does not block is enough for neither to.
 int flags_for_pipes(int from, int to, unsigned flags) {
   const auto never_blocks = [](int fd) {
@@ -190,8 +201,9 @@ long splice_in_kernel(int from, int64_t* from_offset, int to, int64_t* to_offset
 long sys_splice(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
                 unsigned flags) {
   const Descriptor &source = descriptor(from), &target = descriptor(to);
+  const bool discards = !to_offset && is_own_pipe(from) && discards_writes(to);
   // Of what is outside, only the job's own output is known to take a splice as it takes a write.
-  const bool takes_it = is_own_pipe(to) || is_own_stream(to) || is_file(to) ||
+  const bool takes_it = is_own_pipe(to) || is_own_stream(to) || is_file(to) || discards ||
                         (target.holds_output && !S_ISCHR(target.stream_type) && !to_offset &&
                          !(flags & SPLICE_F_NONBLOCK) && !from_offset);
   const bool gives_it = is_own_pipe(from) || is_own_stream(from) || is_file(from);
@@ -204,7 +216,7 @@ long sys_splice(int from, int64_t* from_offset, int to, int64_t* to_offset, size
   if ((from_offset && is_own_pipe(from)) || (to_offset && is_own_pipe(to))) return -ESPIPE;
   if ((from_offset && !writable(from_offset)) || (to_offset && !writable(to_offset)))
     return -EFAULT;
-  if (!source.may_read() || !target.may_write()) return -EBADF;
+  if (!source.may_read() || !(discards || target.may_write())) return -EBADF;
   if ((from_offset && !is_file(from)) || (to_offset && (!is_file(to) || *to_offset < 0)))
     return -EINVAL;
   if (own_pipe(from) == own_pipe(to)) return -EINVAL;

@@ -13,6 +13,7 @@
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/file_names.h"
+#include "run/runtime/vfs/free_space.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/inherited_names.h"
 #include "run/runtime/vfs/listing.h"
@@ -33,6 +34,7 @@ long find_status(Target& target, unsigned wanted) {
   if (is_inherited_from_share(descriptor(target.fd)))
     return stat_inherited_from_share(target.fd, target.status);
   if (!target.in_share) {
+    AHEAD_PASS(treat_as_declared_if_it_is(target));
     bool is_settled = false;
     if (wanted & (STATX_ATIME | STATX_CTIME | STATX_MTIME))
       AHEAD_PASS(await_real_times(target, is_settled));
@@ -276,6 +278,7 @@ long sys_newfstatat(int base, const char* path, struct stat* status, int flags) 
 long sys_statx(int base, const char* path, int flags, unsigned mask, struct statx* status) {
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
+  AHEAD_PASS(treat_as_declared_if_it_is(target));
   const FileId id = FileId::of(target.status);
   if (struct stat shown = target.status;
       !target.in_share && !target.held && !job().sinks.might_have(id) &&
@@ -436,23 +439,11 @@ long sys_statfs(const SyscallArgs& call) {
     return target.drop_base() ?: ask_kernel_about(target, [&] {
       return sys(SYS_statfs, target.path, call.arguments[1]);
     });
-  const VolumeId volume = volume_of(target.inode.ino);
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!writable(answer)) return -EFAULT;
-  // After `rm big`, df must show the room that this has made in a quota.
-  // And another volume is asked about by the file itself, which may be new.
-  AHEAD_PASS(wait_until_files_committed("free space"));
-  const Time start = read_clock();
-  AHEAD_PASS(outlast_outage(target.inode.ino, [&] {
-    Path path;
-    set_path_by_inode(path, volume == VolumeId::root ? Ino::root : target.inode.ino);
-    const MayWaitOnMount waiting;
-    return sys(SYS_statfs, path.c_str(), answer);
-  }));
-  const JobLock lock;
-  if (volume == VolumeId::root) job().space = *answer;
-  job().statistics.waits["free space"].total += read_clock() - start;
-  return 0;
+  struct statfs space;
+  AHEAD_PASS(describe_share(target, space));
+  return give(answer, space);
 }
 
 }  // namespace ahead::run

@@ -69,7 +69,10 @@ void show_temp_folder(Path& path);
 // Comes before a use of a folder in this zone. kRestart if the job had first to agree with others
 // on who has it.
 long claim_if_declared(Zone zone);
-// The same for a file's bytes and attributes, which go with it if it is moved or linked outside.
+// Before a look at a local folder's size and times. Those of a declared folder change only with
+// what is in it, and so are as private, though its name is not. gcc asks for those of /tmp.
+long treat_as_declared_if_it_is(Target& target);
+// Whether a file's bytes and attributes are private. They go with it if it is moved or linked out.
 inline bool is_private(const Descriptor& file) {
   return is_private(file.zone) && !job().local.exposures.is_exposed(file.id, file.found_at);
 }
@@ -155,8 +158,14 @@ class DirectNameChange {
  private:
   std::optional<FileId> folder_;
 };
-// Comes before a look. One in Zone::live could not be repeated, so it must not be made early.
-long await_live_look(Zone zone);
+// Comes before a look that nothing could repeat. It is in order if the steps before it keep their
+// dates, and if one is late, a rollback to its anchor takes it again. False if some step has no
+// date, so that the caller must wait instead. It takes no checkpoint, and so may follow a call.
+bool log_unrepeatable_look();
+// Each comes before such a look, and logs it or waits. The first is at a file in that zone, and the
+// second at what an outsider may have sent or set: input, or the process's priority.
+long order_live_look(Zone zone);
+long order_look_for_news();
 
 // local_names.cc: changing names, and opening. Those that open return a descriptor.
 

@@ -148,6 +148,20 @@ long claim_if_declared(Zone zone) {
   });
 }
 
+long treat_as_declared_if_it_is(Target& target) {
+  if (target.in_share || target.zone != Zone::outside || !target.is_folder()) return 0;
+  const Path& declared = job().settings.declared_folders;
+  for (const char* path = declared.bytes; path < declared.bytes + declared.length;) {
+    const std::string_view text = path;
+    struct stat status;
+    if ((!target.has_plain_name() || text.ends_with(target.name)) &&
+        sys(SYS_lstat, path, &status) == 0 && FileId::of(status) == FileId::of(target.status))
+      return claim_if_declared(target.zone = Zone::declared);
+    path += text.size() + 1;
+  }
+  return 0;
+}
+
 long find_held_name(FileId folder_id, std::string_view text, HeldName& held, struct stat& status) {
   const Ino folder = local_ino(folder_id);
   if (folder == Ino::none || !job().overlay.might_have_name(key_of(folder, text))) return 0;

@@ -3,6 +3,7 @@
 
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/proc_view.h"
+#include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
 namespace {
@@ -30,7 +31,7 @@ long open_check(bool is_by_descriptor) {
   });
 }
 
-// The process's next looks are anchored in a batch that is not sent until this output has left, and
+// The process's next looks are anchored in a batch that is not sent until this step is real, and
 // the supervisor repeats them then. Unlike a check, that holds no later change back. kMustWait if
 // it takes a check after all.
 long order_looks_after(Position output) {
@@ -46,6 +47,20 @@ long order_looks_after(Position output) {
     return 0;
   });
 }
+
+// The steps in a process's past that have no date, by how its looks are kept behind them.
+struct UndatedPast {
+  UndatedPast(const Process& me, bool counts_writes)
+      : checked(me.last_undated(counts_writes)), behind_barrier(me.last_untold()) {
+    // A check for each look would hold the next change back, whose turn keeps the next such step
+    // unconfirmed, and so on. One barrier serves all the looks behind it, as it does after output.
+    if (checked <= job().journal.last_boundary() &&
+        job().looks.undated_through <= job().journal.confirmed)
+      behind_barrier = std::max(behind_barrier, std::exchange(checked, 0));
+  }
+
+  Position checked, behind_barrier;
+};
 
 long wait_instead() {
   return wait_until_committed("a look at local disk after a change") ?: kRestart;
@@ -82,8 +97,7 @@ long log(Look look, std::string_view path, Target& target) {
   const bool is_by_descriptor = target.kernel_follows;
   for (;;) {
     Process& me = actor();
-    const Position output = me.last_untold();
-    Position undated = me.last_undated(!is_by_descriptor);
+    auto [undated, output] = UndatedPast(me, !is_by_descriptor);
     if (had_better_wait(look, path, target, std::max(undated, output))) return wait_instead();
     const long ordered = !output ? 0 : undated ? kMustWait : order_looks_after(output);
     if (ordered < 0 && ordered != kMustWait) return ordered;
@@ -177,7 +191,7 @@ uint8_t parts_of_content(const Target& target) {
 // is usually the one from open().
 bool is_covered(const Descriptor& file) {
   const Process& me = actor();
-  const Position undated = me.last_undated(false), output = me.last_untold();
+  const auto [undated, output] = UndatedPast(me, false);
   if (output && !undated && me.ordered_looks.covers(output) &&
       file.logged_at >= me.ordered_looks.at)
     return true;
@@ -338,12 +352,33 @@ long DirectNameChange::begin(const Target& target) {
              : 0;
 }
 
-long await_live_look(Zone zone) {
-  return zone == Zone::live ? wait_until_committed("a look at an outsider in /proc or /sys") : 0;
+bool log_unrepeatable_look() {
+  for (;;) {
+    const uint32_t redatings = job().looks.redatings;
+    if (!begin_look()) return true;
+    Process& me = actor();
+    if (me.last_undated() || me.last_untold() || me.antecedents.effect > job().journal.confirmed)
+      return false;
+    const Anchor anchor = me.anchor;
+    if (anchor.at <= job().journal.confirmed || anchor.at == program().unrepeatable_look_at)
+      return true;
+    if (add_to_log({.anchor = anchor, .parts = Look::kUnrepeatable}, {}) < 0) return false;
+    // Otherwise the supervisor may have missed it, and dropped the date or given a later one.
+    if (job().looks.redatings == redatings) return program().unrepeatable_look_at = anchor.at, true;
+  }
+}
+
+long order_live_look(Zone zone) {
+  const bool must_wait = zone == Zone::awaited || (zone == Zone::live && !log_unrepeatable_look());
+  return must_wait ? wait_until_committed("a look at an outsider in /proc or /sys") : 0;
+}
+
+long order_look_for_news() {
+  return has_unseen_steps() && !log_unrepeatable_look() ? await_unseen_steps() : 0;
 }
 
 long note_look_through(int fd) {
-  AHEAD_PASS(await_live_look(descriptor(fd).zone));
+  AHEAD_PASS(order_live_look(descriptor(fd).zone));
   if (descriptor(fd).zone == Zone::setting && begin_look() && !is_covered(descriptor(fd)))
     return log_setting(fd);
   if (needs_entry(descriptor(fd))) AHEAD_PASS(log_open_file(fd));
@@ -357,7 +392,7 @@ bool is_better_read_than_mapped(int fd) {
 
 long note_listing(int fd) {
   const Descriptor& folder = descriptor(fd);
-  AHEAD_PASS(await_live_look(folder.zone));
+  AHEAD_PASS(order_live_look(folder.zone));
   if (!needs_entry(folder)) return 0;
   if (!has_held_changes(folder.id)) return log_open_file(fd);
   return wait_until_committed("listing a local folder with held names");

@@ -1,6 +1,7 @@
 #include "run/runtime/vfs/mounts.h"
 
 #include <sys/mman.h>
+#include <sys/statvfs.h>
 
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/local.h"
@@ -24,10 +25,28 @@ struct Line {
     take_until(text, ' ');
     escaped_point = take_until(text, ' ');
     // The mount's own options come next, and those that all mounts of the file system share last.
-    const std::string_view own = take_until(text, ' '), shared = text.substr(text.rfind(' ') + 1);
+    own = take_until(text, ' '), shared = text.substr(text.rfind(' ') + 1);
     if (own.starts_with("ro") || shared.starts_with("ro")) options |= ShareMount::kReadOnly;
     if (own.find(",noexec") != own.npos) options |= ShareMount::kNoExec;
     if (own.find(",nosymfollow") != own.npos) options |= ShareMount::kNoSymFollow;
+  }
+
+  uint16_t statfs_flags() const {
+    constexpr uint16_t kValid = 0x20, kNoSymFollow = 0x2000;  // libc has no names for these
+    constexpr std::pair<std::string_view, uint16_t> kFlags[] = {
+        {"ro", ST_RDONLY},         {"nosuid", ST_NOSUID},
+        {"nodev", ST_NODEV},       {"noexec", ST_NOEXEC},
+        {"sync", ST_SYNCHRONOUS},  {"mand", ST_MANDLOCK},
+        {"noatime", ST_NOATIME},   {"nodiratime", ST_NODIRATIME},
+        {"relatime", ST_RELATIME}, {"nosymfollow", kNoSymFollow}};
+    uint16_t flags = kValid;
+    for (std::string_view list : {own, shared}) {
+      while (!list.empty()) {
+        const std::string_view word = take_until(list, ',');
+        for (const auto& [name, flag] : kFlags) flags |= word == name ? flag : 0;
+      }
+    }
+    return flags;
   }
 
   // The kernel writes spaces and the like as \040.
@@ -43,7 +62,7 @@ struct Line {
   }
 
   uint64_t id, parent, device;
-  std::string_view escaped_point;
+  std::string_view escaped_point, own, shared;
   uint8_t options = 0;
 };
 
@@ -96,8 +115,10 @@ void adopt_options(const MountTable& table, ShareMount& mount) REQUIRES_JOB_LOCK
     if (share.id == mount.kernel_id) same = share;
     if (mount.point == point.text()) successor = share;
   });
-  if (const std::optional<Line> line = same ? same : successor)
+  if (const std::optional<Line> line = same ? same : successor) {
     mount.kernel_id = line->id, mount.options = line->options;
+    mount.statfs_flags = line->statfs_flags();
+  }
 }
 
 // What the kernel finds at the point of mount 0.

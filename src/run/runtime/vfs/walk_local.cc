@@ -46,11 +46,20 @@ bool is_limit_of_cgroup(std::string_view name) {
   return std::ranges::count(kLimits, name) > 0;
 }
 
+// These would show checkpoints, and processes that the job has seen end.
+bool counts_members_of_cgroup(std::string_view name) {
+  constexpr std::string_view kCounts[] = {"cgroup.events", "cgroup.procs", "cgroup.threads",
+                                          "pids.current", "tasks"};
+  return std::ranges::count(kCounts, name) > 0;
+}
+
 Zone kernels_zone_of(std::string_view folder) {
-  if (folder.starts_with("/proc/") && folder[6] >= '1' && folder[6] <= '9') return Zone::live;
-  if (is_below(folder, "/proc"))
-    return is_below(folder, "/proc/sys") || is_below(folder, "/proc/sysvipc") ? Zone::live
-                                                                              : Zone::kernel;
+  if (folder.starts_with("/proc/") && folder[6] >= '1' && folder[6] <= '9')
+    return folder.find('/', sizeof "/proc") == folder.npos ? Zone::live : Zone::awaited;
+  for (const char* awaited : {"/proc/sysvipc", "/sys/kernel/debug", "/sys/kernel/tracing"}) {
+    if (is_below(folder, awaited)) return Zone::awaited;
+  }
+  if (is_below(folder, "/proc")) return is_below(folder, "/proc/sys") ? Zone::live : Zone::kernel;
   // libc counts processors, allocators ask about huge pages, and coreutils look for SELinux.
   // The folders below these have counters, which would never bear a look out.
   for (const char* settings :
@@ -307,8 +316,10 @@ long Walk::examine() {
 long Walk::finish_on_disk(long result) {
   AHEAD_PASS(claim_if_declared(target_.zone));
   if (target_.zone == Zone::live && is_limit_of_cgroup(target_.name)) target_.zone = Zone::setting;
-  if (target_.zone == Zone::live && !is_committed()) {
-    AHEAD_PASS(await_live_look(target_.zone));
+  if (target_.zone == Zone::live && counts_members_of_cgroup(target_.name))
+    target_.zone = Zone::awaited;
+  if ((target_.zone == Zone::live || target_.zone == Zone::awaited) && !is_committed()) {
+    AHEAD_PASS(order_live_look(target_.zone));
     result = examine();
   }
   // The hidden path is about to change, so a look at it could not be repeated.

@@ -9,9 +9,30 @@
 namespace ahead::run {
 namespace {
 
-// Of a name in the folder of one of the job's processes.
-bool is_set_by_outsiders(std::string_view name) {
-  return name == "net" || name == "cgroup" || name.starts_with("mount");
+// `path` follows a folder `net`. A JVM reads of interfaces and routes as it starts. Most other
+// files list sockets, which a checkpoint may keep open after the job has closed them.
+Zone zone_of_network(std::string_view path) {
+  const std::string_view name = next_name(path);
+  return name == "if_inet6" || name == "ipv6_route" || name == "route" || name == "dev"
+             ? Zone::live
+             : Zone::awaited;
+}
+
+// Of a path in the folder of one of the job's processes.
+Zone zone_for_own_process(std::string_view name, std::string_view rest) {
+  if (name == "net") return zone_of_network(rest);
+  return name == "cgroup" || name.starts_with("mount") ? Zone::live : Zone::kernel;
+}
+
+// The kernel follows an outsider's links by itself, perhaps to a file that the job has changed.
+Zone zone_for_outsider(std::string_view path) {
+  for (std::string_view name; !(name = next_name(path)).empty();) {
+    if (name == "net") return zone_of_network(path);
+    for (const char* link : {"..", "cwd", "exe", "fd", "map_files", "root"}) {
+      if (name == link) return Zone::awaited;
+    }
+  }
+  return Zone::live;
 }
 
 bool is_shared_by_threads(std::string_view name) {
@@ -28,8 +49,10 @@ Zone zone_in_proc(std::string_view path) {
   }
   path.remove_prefix(sizeof "/proc");
   const std::string_view name = next_name(path);
-  for (const char* live : {"cgroups", "devices", "keys", "locks", "modules", "mounts", "net",
-                           "partitions", "swaps", "sys", "sysvipc"}) {
+  if (name == "net") return zone_of_network(path);
+  if (name == "locks" || name == "sysvipc") return Zone::awaited;
+  for (const char* live :
+       {"cgroups", "devices", "keys", "modules", "mounts", "partitions", "swaps", "sys"}) {
     if (name == live) return Zone::live;
   }
   for (const char* measurement : {"buddyinfo", "diskstats", "loadavg", "meminfo", "pressure",
@@ -47,7 +70,7 @@ bool is_at(const char* path, FileId id) {
 }  // namespace
 
 long Walk::leave_to_kernel() {
-  AHEAD_PASS(await_live_look(target_.zone));
+  AHEAD_PASS(order_live_look(target_.zone));
   target_.base = AT_FDCWD;
   target_.given = target_.path = rest_.data();
   target_.kernel_follows = follow_;
@@ -71,7 +94,7 @@ long Walk::in_own_proc(std::string_view path) {
   const int fd = static_cast<int>(std::clamp<int64_t>(number, -1, kMaxDescriptors));
   if (fd == kMaxDescriptors || is_hidden(fd)) return -ENOENT;
 
-  if (is_set_by_outsiders(name)) target_.zone = Zone::live;
+  if (const Zone zone = zone_for_own_process(name, path); zone != Zone::kernel) target_.zone = zone;
   if (!target_.proc.tid && (name == "cgroup" || name == "mountinfo" || name == "mounts"))
     target_.zone = Zone::setting;
   if (path.empty() && !follow_) {
@@ -135,12 +158,14 @@ long Walk::in_proc() {
   }
   const uint64_t pid = parse_decimal(who).value_or(0);
   if (pid == 0 || pid > INT32_MAX) return target_.zone = zone_in_proc(rest_), leave_to_kernel();
-  if (std::string_view inside = path; is_set_by_outsiders(next_name(inside)))
-    target_.zone = Zone::live;
+  std::string_view inside = path;
+  const std::string_view name = next_name(inside);
+  if (const Zone zone = zone_for_own_process(name, inside); zone != Zone::kernel)
+    target_.zone = zone;
   Path real;
   if (const JobLock lock; !job().processes.find(static_cast<pid_t>(pid)) &&
                           !job().processes.find_real(static_cast<pid_t>(pid)))
-    target_.zone = Zone::live;
+    target_.zone = zone_for_outsider(path);
   bool is_own;
   AHEAD_PASS(locate_process(static_cast<pid_t>(pid), path, real, target_.proc, is_own));
   AHEAD_PASS(go_on({real.text()}));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "fs/free_space.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -31,6 +32,7 @@ class Namer {
   std::string path(const JournalStep& step) const {
     if (step.guess) {
       const Guess guess = step.guess->guess();
+      if (guess.aspect == kFreeSpace) return "the free space";
       return guess.aspect == Aspect::name ? path(guess.ino, guess.name) : path(guess.ino);
     }
     const Mutation& mutation = step.change->mutation;

@@ -1,4 +1,5 @@
 #include "run/supervisor/batches/hot_facts.h"
+#include "fs/free_space.h"
 
 #include <algorithm>
 #include <span>
@@ -14,7 +15,7 @@ constexpr size_t kMostCounted = 32 * kMaxWarnedFacts;
 
 void HotFacts::count(const std::vector<JournalStep>& steps) {
   for (const JournalStep& step : std::span(steps).last(std::min(steps.size(), kSampleOfABatch))) {
-    if (!step.guess || step.guess->from_overlay) continue;
+    if (!step.guess || step.guess->from_overlay || step.guess->aspect == kFreeSpace) continue;
     if (facts_.size() >= kMostCounted) fade();
     const Guess guess = step.guess->guess();
     Fact& fact = facts_[key_of(guess)];

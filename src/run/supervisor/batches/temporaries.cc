@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "fs/free_space.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -55,6 +56,7 @@ std::unordered_set<Ino> dead_temporaries(const BatchRange& range,
   if (files.empty()) return files;
   const std::unordered_set<const Process*> exited = exited_subtrees(range);
   for (const JournalStep& step : all_steps) {
+    if (step.guess && step.guess->aspect == kFreeSpace) return {};  // they may have changed it
     if (exited.contains(step.process)) continue;
     if (step.change) {
       files.erase(step.change->mutation.ino);

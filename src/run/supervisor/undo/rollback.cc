@@ -159,6 +159,7 @@ class Rollback {
         discard(process->handoff);
         process->runs = rewind.checkpoint->runs;
         process->limits = rewind.checkpoint->limits;
+        process->adopts_orphans = rewind.checkpoint->adopts_orphans;
         process->dispositions = rewind.checkpoint->dispositions;
         process->asleep = process->reminded = process->call_failed = false;
         process->waiting_for = nullptr;

@@ -1,5 +1,6 @@
 #include "server/frontend/reading/answer.h"
 
+#include "server/frontend/reading/disk_space.h"
 #include "server/frontend/reading/fetch.h"
 #include "server/store/fsck.h"
 #include "server/store/history.h"
@@ -12,9 +13,7 @@ Answer begin_answer(const Store& store, const Identity& user, Handles& handles,
   const Request::Question& question = request.question;
   if (std::holds_alternative<FetchSpace>(question)) {
     return [&store, uid = user.uid] {
-      Space space = store.space();
-      space.free_bytes = store.room().for_users();
-      return Reply{.space = space_for(store.latest(), uid, space)};
+      return Reply{.space = space_for(store.latest(), uid, disk_space_for_users(store))};
     };
   }
   const auto snapshot = store.snapshot();
