@@ -10,7 +10,7 @@ from pathlib import Path
 
 from measure import BENCHMARKS, COLUMNS, CORES
 
-import attacks, builds, cold, contention, costs, databases, everyday, failover, leases, linux, main_job, moves, policies, programs, real_flows, scale, snapshots, standby_site, volumes  # noqa: E401, F401: they add to BENCHMARKS
+import attacks, builds, cold, contention, costs, databases, everyday, failover, leases, linux, main_job, moves, plain_mount, policies, programs, real_flows, scale, snapshots, standby_site, volumes  # noqa: E401, F401: they add to BENCHMARKS
 from harness import ROOT, Lab
 from harness.workspace import FULL_SIZE
 

@@ -61,7 +61,8 @@ void run_in_background(const char* name) {
   ::sched_setscheduler(0, SCHED_BATCH, &none);
 }
 
-static void tell_systemd(std::string_view news) {
+void announce_ready() {
+  constexpr std::string_view news = "READY=1";
   const char* name = std::getenv("NOTIFY_SOCKET");
   if (!name) return;
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -71,9 +72,5 @@ static void tell_systemd(std::string_view news) {
   ::sendto(socket.get(), news.data(), news.size(), 0, reinterpret_cast<sockaddr*>(&address),
            offsetof(sockaddr_un, sun_path) + length);
 }
-
-void announce_ready() { tell_systemd("READY=1"); }
-
-void announce_progress_of_start() { tell_systemd("EXTEND_TIMEOUT_USEC=90000000"); }
 
 }  // namespace ahead::inline base

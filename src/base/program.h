@@ -27,7 +27,5 @@ void run_in_background(const char* name);
 
 // Lets `systemctl start` return, if this process is a service. See sd_notify(3).
 void announce_ready();
-// Has it wait as long again as it does by default.
-void announce_progress_of_start();
 
 }  // namespace ahead::inline base

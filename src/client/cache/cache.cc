@@ -10,7 +10,7 @@
 #include "base/durable.h"
 #include "base/log.h"
 #include "base/private_folder.h"
-#include "base/program.h"
+#include "fs/blocks.h"
 #include "fs/content/walk.h"
 
 namespace ahead::client {
@@ -117,24 +117,50 @@ void Cache::restore(std::string owner) {
   }
   index_->restore(snapshot->image);
   segments_.adopt(snapshot->segments);
-  if (!snapshot->synced) verify_chunks();
+  if (!snapshot->synced) unchecked_ = index_->doubt_chunks();
 }
 
-void Cache::verify_chunks() {
-  std::vector<layout::PlacedChunk> chunks;
-  index_->for_each_chunk([&](Hash hash, ChunkPlace place) { chunks.push_back({hash, place}); });
-  std::ranges::sort(chunks, {}, [](const auto& chunk) {
-    return std::pair(chunk.place.segment, chunk.place.offset);
-  });
-  log_info("checking ", chunks.size(), " cached chunks");
-  std::string bytes;
-  constexpr size_t kChunksPerAnnouncement = 512;
-  for (size_t count = 0; const auto& [hash, place] : chunks) {
-    if (++count % kChunksPerAnnouncement == 0) announce_progress_of_start();
-    // The zeros after a chunk that can be mapped are served too.
-    const bool paged = place.offset % kPage == 0;
-    bytes.resize(place.length + (paged ? -uint64_t{place.length} % kPage : 0));
-    if (!segments_.read(place, 0, bytes) || hash_chunk(bytes) != hash) index_->forget_chunk(hash);
+bool Cache::is_sound(const layout::PlacedChunk& chunk, std::string& buffer) {
+  const ChunkPlace& place = chunk.place;
+  // The zeros after a chunk that can be mapped are served too.
+  const bool paged = place.offset % kPage == 0;
+  buffer.resize(place.length + (paged ? -uint64_t{place.length} % kPage : 0));
+  return segments_.read(place, 0, buffer) && hash_chunk(buffer) == chunk.hash;
+}
+
+std::optional<ChunkPlace> Cache::find_checked(const Hash& hash) {
+  if (const std::optional<ChunkPlace> place = view().find_chunk(hash)) return place;
+  const std::optional<ChunkPlace> place = index_->find_unchecked(hash);
+  if (!place) return std::nullopt;
+  std::string buffer;
+  index_->note_checked({hash, *place}, is_sound({hash, *place}, buffer));
+  return view().find_chunk(hash);
+}
+
+std::jthread Cache::check_in_background(std::function<void(std::function<void()>)> post) {
+  if (unchecked_.empty()) return {};
+  auto check = [this, post, chunks = std::move(unchecked_)](const std::stop_token& stop) mutable {
+    // Small ones first: they are the sources and headers, of which a build reads thousands.
+    std::ranges::sort(chunks, {}, [](const layout::PlacedChunk& chunk) {
+      return std::tuple(chunk.place.length == kBlockBytes, chunk.place.segment, chunk.place.offset);
+    });
+    constexpr size_t kChunksAtOnce = 256;
+    std::string buffer;
+    for (size_t next = 0; next < chunks.size() && !stop.stop_requested();) {
+      std::vector<std::pair<layout::PlacedChunk, bool>> checked;
+      for (; next < chunks.size() && checked.size() < kChunksAtOnce; next++) {
+        const layout::PlacedChunk& chunk = chunks[next];
+        if (!view().find_chunk(chunk.hash)) checked.emplace_back(chunk, is_sound(chunk, buffer));
+      }
+      post([this, checked = std::move(checked)] {
+        for (const auto& [chunk, is_sound] : checked) index_->note_checked(chunk, is_sound);
+      });
+    }
+  };
+  try {
+    return std::jthread(std::move(check));
+  } catch (const std::system_error&) {
+    return {};  // each chunk is then checked at its first use
   }
 }
 

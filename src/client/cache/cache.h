@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <thread>
 
 #include "client/cache/index.h"
 #include "client/cache/segments.h"
@@ -26,6 +27,11 @@ class Cache {
   // Takes up what an earlier run saved for the same `owner`, and deletes anything else. Call it
   // once, before any other use.
   void restore(std::string owner);
+  // After restore(), hashes the content that it has left unchecked, on the thread that this
+  // returns. `post` must have a call made on the index's writer's thread, or drop it.
+  std::jthread check_in_background(std::function<void(std::function<void()>)> post);
+  // For the index's writer. As CacheView::find_chunk, but it hashes an unchecked chunk at once.
+  std::optional<ChunkPlace> find_checked(const Hash& hash);
   void set_owner(std::string owner) { owner_ = std::move(owner); }
 
   // Gives the segments' folder a second name, which only this run has, and takes away those of
@@ -34,8 +40,9 @@ class Cache {
   Status name_this_run();
   const std::string& folder_for_jobs() const { return folder_for_jobs_; }
 
-  // Unless the save is `final`, the content is not synced, and restore() hashes all of it. Only
-  // an office cache's is final, since its readers check each chunk themselves.
+  // Unless the save is `final`, the content is not synced, and none of it is served after restore()
+  // until it has been hashed. Only an office cache's is final, since its readers check each chunk
+  // themselves.
   Status save(bool final, const std::map<VolumeId, LogPoints>& seen = {});
 
   CacheView view() const { return index_->view(); }
@@ -51,7 +58,7 @@ class Cache {
   Cache(const std::string& folder, uint64_t capacity, std::unique_ptr<Index> index);
 
   void read_saved_points();
-  void verify_chunks();
+  bool is_sound(const layout::PlacedChunk& chunk, std::string& buffer);
 
   std::string snapshot_path_;
   std::string folder_for_jobs_;
@@ -59,6 +66,7 @@ class Cache {
   std::string owner_;
   std::unique_ptr<Index> index_;
   Segments segments_;
+  std::vector<layout::PlacedChunk> unchecked_;  // between restore() and check_in_background()
 };
 
 }  // namespace ahead::client

@@ -59,7 +59,7 @@ class Index::Compaction {
       }
     });
     for_each(index_.base_, index_.roots().chunks, [&](Ref ref) {
-      if (!index_.header().has_segment(index_.at<PlacedChunk>(ref).place.segment)) return;
+      if (!index_.is_kept(index_.at<PlacedChunk>(ref))) return;
       records_.push_back({ref, sizeof(PlacedChunk) + 32, Kind::chunk, false});
     });
     std::ranges::sort(records_, {}, &Record::ref);
@@ -79,7 +79,7 @@ class Index::Compaction {
   }
 
   Ref copy_chunk(const PlacedChunk& chunk) {
-    if (!index_.header().has_segment(chunk.place.segment)) return 0;
+    if (!index_.is_kept(chunk)) return 0;
     const Ref copied = probe_chunk(index_.base_, index_.roots(), chunk.hash).record;
     return copied ? copied : index_.add_chunk(chunk);
   }

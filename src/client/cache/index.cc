@@ -130,6 +130,7 @@ void Index::put_inode(const Inode& inode) {
     return link_root(inode.ino);
   }
   Node& added = add_node(inode, old ? old->below.load() : 0);
+  if (old && hear_) hear_(inode.ino);
   if (!inode.is_folder()) return link_root(inode.ino);
   if (inode.size == 0) {
     put_listing(inode.ino, inode.content_version, {});
@@ -140,6 +141,7 @@ void Index::put_inode(const Inode& inode) {
 
 void Index::forget_inode(Ino ino) {
   if (Node* found = node(ino)) found->wrong = true;
+  if (hear_) hear_(ino);
 }
 
 void Index::forget_hidden_content() {
@@ -183,6 +185,36 @@ void Index::put_chunk(const Hash& hash, const ChunkPlace& place) {
 void Index::forget_chunk(const Hash& hash) {
   if (const Ref ref = probe_chunk(base_, roots(), hash).record)
     at<PlacedChunk>(ref).place.segment = 0;
+}
+
+// Only before there are readers.
+std::vector<PlacedChunk> Index::doubt_chunks() {
+  std::vector<PlacedChunk> chunks;
+  for_each(base_, roots().chunks, [&](Ref ref) {
+    PlacedChunk& chunk = at<PlacedChunk>(ref);
+    if (!is_kept(chunk)) return;
+    chunks.push_back(chunk);
+    chunks.back().place.segment &= ~kUnchecked;
+    chunk.place.segment |= kUnchecked;
+  });
+  return chunks;
+}
+
+std::optional<ChunkPlace> Index::find_unchecked(const Hash& hash) const {
+  const Ref ref = probe_chunk(base_, roots(), hash).record;
+  if (!ref || !is_kept(at<PlacedChunk>(ref))) return std::nullopt;
+  ChunkPlace place = at<PlacedChunk>(ref).place;
+  if (!(place.segment & kUnchecked)) return std::nullopt;
+  place.segment &= ~kUnchecked;
+  return place;
+}
+
+void Index::note_checked(const PlacedChunk& chunk, bool is_sound) {
+  const std::optional<ChunkPlace> place = find_unchecked(chunk.hash);
+  if (!place || place->segment != chunk.place.segment || place->offset != chunk.place.offset)
+    return;
+  uint32_t& segment = at<PlacedChunk>(probe_chunk(base_, roots(), chunk.hash).record).place.segment;
+  std::atomic_ref(segment).store(is_sound ? place->segment : 0, std::memory_order_release);
 }
 
 void Index::link_root(Ino file) {

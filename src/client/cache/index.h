@@ -2,6 +2,7 @@
 // in any order: none replaces a newer one.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -31,6 +32,9 @@ class Index {
   std::string path() const;  // by which this user's other processes open it
   uint64_t bytes() const { return end_ - start(); }
   uint64_t inode_count() const { return inode_count_; }
+
+  // `hear` is told of each inode that has just been replaced or forgotten.
+  void hear_of_inodes(std::function<void(Ino)> hear) { hear_ = std::move(hear); }
 
   void put_inode(const Inode& inode);
   void forget_inode(Ino ino);
@@ -65,7 +69,12 @@ class Index {
   void forget_chunk(const Hash& hash);  // only while there are no other readers
   // Lets readers find the file's root chunk from its inode.
   void link_root(Ino file);
-  void for_each_chunk(auto visit) const;
+  // An *unchecked* chunk is from an earlier run, and may have been damaged since. Readers do not
+  // find it until it has been hashed. The first returns all chunks, which it makes so.
+  std::vector<layout::PlacedChunk> doubt_chunks();
+  std::optional<ChunkPlace> find_unchecked(const Hash& hash) const;
+  // Does nothing unless it is unchecked, and in that place.
+  void note_checked(const layout::PlacedChunk& chunk, bool is_sound);
   void set_segment(uint32_t number, bool live);
 
   // The space in use, which restore() takes back after a restart.
@@ -85,6 +94,12 @@ class Index {
  private:
   using Ref = layout::Ref;
   class Compaction;
+
+  // In ChunkPlace::segment. No live segment has such a number, so readers pass the chunk over.
+  static constexpr uint32_t kUnchecked = uint32_t{1} << 31;
+  bool is_kept(const layout::PlacedChunk& chunk) const {
+    return header().has_segment(chunk.place.segment & ~kUnchecked);
+  }
 
   Index(Fd file, char* base, uint64_t live_bytes);
 
@@ -120,6 +135,7 @@ class Index {
   uint64_t compact_at_ = 0;
   uint64_t inode_count_ = 0;
   std::map<Ino, std::pair<SignedHandle, Ino>> kept_handles_;
+  std::function<void(Ino)> hear_;
 };
 
 void Index::for_each_name(Ino folder, auto visit) const {
@@ -129,13 +145,6 @@ void Index::for_each_name(Ino folder, auto visit) const {
     const ListedName& entry = at<ListedName>(ref);
     if (entry.ino == Ino::none || entry.ino == layout::kUnknown) return;
     visit(NameFact{entry.name(), entry.ino, entry.type});
-  });
-}
-
-void Index::for_each_chunk(auto visit) const {
-  layout::for_each(base_, roots().chunks, [&](Ref ref) {
-    const auto& chunk = at<layout::PlacedChunk>(ref);
-    if (header().has_segment(chunk.place.segment)) visit(chunk.hash, chunk.place);
   });
 }
 

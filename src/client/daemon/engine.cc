@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <asio/post.hpp>
 #include <system_error>
 
 #include "base/clock.h"
@@ -195,6 +196,9 @@ Status Engine::on_welcome(const Welcome& welcome) {
     cluster_ = welcome.cluster;
     user_ = told_ = welcome.user;
     cache_.restore(owner_ = owner);
+    chunk_checker_ = cache_.check_in_background([executor = save_timer_.get_executor()](auto call) {
+      asio::post(executor, std::move(call));
+    });
     begin_checking_cache();
     resume_closes();
   } else if (!owner_.starts_with(cluster) || welcome.user.uid != user_.uid) {

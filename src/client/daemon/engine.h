@@ -157,6 +157,8 @@ class Engine {
   std::function<void()> hear_of_gap_;
   std::function<void(std::vector<SavedChange>)> hear_of_changes_;
 
+  std::jthread chunk_checker_;
+
   std::deque<InoRange> leases_;
   std::deque<Taker> takers_;
   bool leasing_ = false;

@@ -182,7 +182,7 @@ std::optional<TreeNode> DemandFetcher::first_missing(Want& want, bool checks_fil
     const uint64_t cached = std::max(node->offset, want.offset) - want.offset;
     want.offset += cached;
     want.length -= cached;
-    const auto place = cache_.view().find_chunk(node->hash);
+    const auto place = cache_.find_checked(node->hash);
     if (!place) return node;
     if (checks_files && place->segment != checked && !cache_.segments().check(place->segment))
       return node;

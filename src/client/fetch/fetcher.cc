@@ -118,7 +118,7 @@ void Fetcher::end_part(Progress& progress) {
 
 bool Fetcher::lacks(Ino file, const Hash& chunk) const {
   return !chunk.empty() && chunk != kHiddenContent && !is_coming(file, chunk) &&
-         !cache_.view().find_chunk(chunk);
+         !cache_.find_checked(chunk);
 }
 
 bool Fetcher::is_coming(Ino folder) const {

@@ -21,6 +21,7 @@ Gaps find_gaps(const Fetcher& fetcher, const Content& content, uint64_t offset, 
   TreeWalk walk(content.root, content.size, offset, end - offset);
   while (const auto node = walk.next()) {
     if (node->height > 0) {
+      fetcher.cache().find_checked(node->hash);
       const auto index = fetcher.cache().read_chunk(node->hash);
       if (!index) {
         gaps.index = node->hash;

@@ -74,7 +74,7 @@ void Warmer::survey() {
     progress_.files++;
     progress_.bytes += inode->size;
     // What is cached must not be evicted for the rest. Nor does a root show that its blocks are.
-    const auto root = fetcher_.cache().view().find_chunk(inode->content);
+    const auto root = fetcher_.cache().find_checked(inode->content);
     if (root) fetcher_.cache().segments().touch(root->segment);
     if (inode->size <= (root ? kBlockBytes : kPrefetchedFileBytes)) {
       if (!fetcher_.lacks(inode->ino, inode->content)) continue;

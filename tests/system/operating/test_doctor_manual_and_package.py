@@ -67,7 +67,7 @@ def test_the_client_tells_systemd_once_the_share_is_mounted(lab):
     daemon.finish()
 
 
-def test_the_client_asks_systemd_for_time_while_it_checks_a_large_cache(lab):
+def test_a_client_with_a_large_cache_is_ready_without_asking_systemd_for_time(lab):
     client = lab.client("client")
     lab.client("colleague").plain("head -c 40M /dev/urandom >file")
     client.plain("cksum file"), client.daemon("stop")
@@ -76,7 +76,7 @@ def test_the_client_asks_systemd_for_time_while_it_checks_a_large_cache(lab):
         systemd.settimeout(60)
         daemon = lab.adopt(Job(f"exec {BIN}/ahead client --config client.toml", client.folder,
                                env={"NOTIFY_SOCKET": systemd.getsockname()}))
-        assert set(iter(lambda: systemd.recv(100), b"READY=1")) == {b"EXTEND_TIMEOUT_USEC=90000000"}
+        assert systemd.recv(100) == b"READY=1"
     daemon.process.terminate()
     daemon.finish()
 

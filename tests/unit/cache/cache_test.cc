@@ -37,6 +37,7 @@ class CacheTest : public testing::Test {
   }
 
   std::string read(const Hash& hash) {
+    cache->find_checked(hash);
     auto bytes = cache->read_chunk(hash);
     return bytes ? *bytes : "not cached";
   }
@@ -106,6 +107,28 @@ TEST_F(CacheTest, ChecksContentAfterAnUncleanStop) {
   restart();
   EXPECT_EQ(read(spoiled), "not cached");
   EXPECT_EQ(read(sound), "sound");
+}
+
+TEST_F(CacheTest, ReadersFindOldContentOnlyOnceItHasBeenChecked) {
+  const Hash spoiled = store("spoiled"), sound = store("sound"), replaced = store("replaced");
+  for (const Hash& hash : {spoiled, replaced}) {
+    const ChunkPlace place = *cache->view().find_chunk(hash);
+    damage(folder / std::to_string(place.segment), place.offset);
+  }
+  // A run that ends before its check leaves the chunks for the next.
+  for (int run = 0; run < 2; run++) {
+    ASSERT_TRUE(cache->save(false));
+    restart();
+    cache->index().compact();
+    EXPECT_FALSE(cache->view().find_chunk(sound));
+  }
+  std::vector<std::function<void()>> calls;
+  cache->check_in_background([&](auto call) { calls.push_back(call); }).join();
+  store("replaced");
+  for (const auto& call : calls) call();
+  EXPECT_EQ(*cache->read_chunk(sound), "sound");
+  EXPECT_EQ(*cache->read_chunk(replaced), "replaced");
+  EXPECT_FALSE(cache->find_checked(spoiled));
 }
 
 TEST_F(CacheTest, DropsADamagedIndex) {

@@ -1,0 +1,14 @@
+# A start that does not hash the cache
+
+**The problem.** The cache's content is never synced, so a crash can damage it. The daemon therefore hashed all of it before it mounted, which takes 0.6 s of processor time for each GB. It even had to ask systemd for more time.
+
+| Option | Verdict |
+|---|---|
+| Trust the cache after an orderly stop | It needs a sync of everything at each stop, and misses damage that was done while the daemon was down |
+| Have each reader hash what it reads | Thousands of short processes would hash the same chunks |
+| Hide each chunk until the daemon has hashed it | Built |
+
+One bit in the segment's number hides a chunk, since readers already pass over a segment that is not live. So jobs needed no change, and an older one is safe too.
+A miss comes to the daemon as before, which hashes that chunk instead of fetching it. A background thread hashes the rest, small chunks first, since those are the most numerous misses.
+
+The start still takes time for each entry of the index. `bench/main.py cache-start` measures it.
