@@ -1,25 +1,15 @@
 #include "client/daemon/leases.h"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 
 #include "base/log.h"
+#include "client/daemon/leases_volume.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
 namespace {
 
-// It covers the pauses between a person's commands. The first call after a longer one pays a round
-// trip, and brings every lease back.
-constexpr Time kRenewFor = 10 * kSecond;
-// How long before the end of a term its renewal should be back.
-constexpr Time kRenewalMargin = 120 * kMillisecond;
-// Over a slower link a term would be over before the next could begin.
-constexpr Time kLongestRoundTrip = (kLeaseTrustNanoseconds - kRenewalMargin) / 2;
-constexpr Time kAskAgainAfter = kSecond, kPollEvery = 10 * kMillisecond;
-// Listings up to these sizes are fetched: of a folder that is in use, and of one beside it.
-constexpr uint64_t kMostNamesFetched = 5000, kMostNeighboursNames = 500;
 constexpr size_t kMostNamedReads = 2000;  // in a batch; further ones stand for their whole folder
 
 bool takes_a_name_away(const Mutation& mutation) {
@@ -33,36 +23,6 @@ Time boot_time() {
   clock_gettime(CLOCK_BOOTTIME, &now);
   return now.tv_sec * kSecond + now.tv_nsec;
 }
-
-class Leases::Volume final : LeaseHolder::Driver {
- public:
-  Volume(Leases& all, VolumeId id) : all_(all), id_(id) {}
-
-  Link& link() const { return all_.link_of_(id_); }
-  Time round_trip() const { return link().timing().round_trip(); }
-  Time renewal_due() const { return holder.until() - round_trip() - kRenewalMargin; }
-
-  LeaseHolder holder{*this};
-
- private:
-  Time now() const override { return boot_time(); }
-  void send(KeepLeases message) override { link().tell(std::move(message)); }
-  void ask(FetchVersions question, Session::OnReply on_reply) override {
-    const bool is_bulk = question.folders.size() > 64;
-    link().ask(std::move(question), is_bulk ? Lane::bulk : Lane::urgent, std::move(on_reply));
-  }
-  void publish(const InodeVersions& versions) override { all_.publish(versions); }
-  void withdraw(Ino ino) override { all_.withdraw(ino); }
-  void extend(Time until) override { all_.table_.until[static_cast<uint32_t>(id_)] = until; }
-  Time last_use(Ino ino) const override { return all_.last_use(ino); }
-  Time last_listing(Ino ino) const override {
-    return all_.uses_->uses[all_.table_.slot_of(ino)].read.last({});
-  }
-  void leased(const FolderVersions& versions) override { all_.fill_cache(versions); }
-
-  Leases& all_;
-  const VolumeId id_;
-};
 
 Leases::Leases(asio::io_context& io, bool enabled, Fetcher& fetcher, LinkOf link_of)
     : fetcher_(fetcher),
@@ -147,7 +107,7 @@ void Leases::stop() {
 void Leases::publish(const InodeVersions& versions) {
   LeaseTable::Entry& entry = table_.entries[table_.slot_of(versions.ino)];
   if (entry.ino == Ino::none) {
-    if (slots_taken_ == kMaxLeasedInodes) return;  // tick() will start afresh
+    if (slots_taken_ == kMaxLeasedInodes) return wake_at(0);  // for make_room()
     slots_taken_++;
     entry.ino = versions.ino;
   }
@@ -163,19 +123,26 @@ void Leases::withdraw(Ino ino) {
   table_.withdrawals++;
 }
 
-Time Leases::last_use(Ino ino) const {
-  const LeaseUses::Use& use = uses_->uses[table_.slot_of(ino)];
-  return std::max(use.read.last({}), use.passed.last({}));
+Time Leases::stamp_of(Ino ino) const {
+  const uint32_t slot = table_.slot_of(ino);
+  const LeaseUses::Use& use = uses_->uses[slot];
+  const Time stamp = std::max(use.read.last({}), use.passed.last({}));
+  // An earlier one is of the slot's former inode.
+  return table_.entries[slot].ino == ino && stamp > emptied_at_ ? stamp : 0;
 }
 
-// Each build leaves slots behind with the numbers of files that are gone.
-void Leases::start_afresh() {
-  mark_used();
-  for (const auto& [id, volume] : volumes_) volume->holder.give_back_all();
-  for (LeaseTable::Entry& entry : table_.entries) entry.ino = Ino::none;
+// Readers find no lease meanwhile, and ask the servers. The stamps stay in their slots, so every
+// inode counts as read until now.
+void Leases::refill_table() {
+  for (LeaseTable::Entry& entry : table_.entries) {
+    for (std::atomic<Version>& version : entry.versions)
+      version.store(0, std::memory_order_release);
+    entry.ino.store(Ino::none, std::memory_order_release);
+  }
+  table_.withdrawals++;
   slots_taken_ = 0;
-  emptied_at_ = boot_time();
-  asked_at_.clear();
+  emptied_at_ = boot_time() + kMillisecond;  // stamps are rounded up
+  for (const auto& [id, volume] : volumes_) volume->holder.publish_all();
 }
 
 // A lease is of no use for what the cache lacks, or has wrong.
@@ -228,7 +195,7 @@ void Leases::give_back_moved_folders(const Batch& batch) {
     const auto* mutation = std::get_if<Mutation>(step);
     if (!mutation || !takes_a_name_away(*mutation)) continue;
     const std::optional<Ino> moved = index_.view().find_name(mutation->folder, mutation->name);
-    if (moved) volume(volume_of(mutation->folder)).holder.give_back(*moved);
+    if (moved) volume(volume_of(mutation->folder)).holder.give_back({*moved});
   }
 }
 
@@ -255,7 +222,8 @@ void Leases::add_reads(Batch& batch, LeaseReader writer) const {
     if (folder == Ino::none || !changed_folders.insert(folder).second) return;
     const uint32_t slot = table_.slot_of(folder);
     const Time last =
-        table_.entries[slot].ino == folder ? uses_->uses[slot].status.last(except) : 0;
+        std::max(emptied_at_,
+                 table_.entries[slot].ino == folder ? uses_->uses[slot].status.last(except) : 0);
     if (last != 0 && last + to_share_time >= *since)
       batch.leased_reads.push_back({folder, std::string(PastRead::kStatus), last + to_share_time});
   };
@@ -271,138 +239,6 @@ void Leases::add_reads(Batch& batch, LeaseReader writer) const {
     add_status(mutation->to_folder);
     if (!takes_a_name_away(*mutation)) continue;
     add(index_.view().find_name(mutation->folder, mutation->name).value_or(Ino::none), {}, true);
-  }
-}
-
-// What to lease, and when to renew.
-
-void Leases::note_activity() {
-  if (!uses_) return;
-  const Time now = boot_time();
-  uses_->last_use = now;
-  if (due_ == 0 && folder_count() > 0) wake_at(now);
-}
-
-void Leases::note_miss(const Inode& inode, bool is_waiting) {
-  if (!uses_ || inode.links == 0) return;
-  // One that is held has been guessed because the term was over, or by a job that has written.
-  const auto found = volumes_.find(volume_of(inode.ino));
-  if (found == volumes_.end()) return;
-  const bool is_usable = !inode.is_folder() || index_.listed_version(inode.ino);
-  if (is_usable && found->second->holder.holds(inode.ino)) return;
-  const Ino folder = inode.is_folder() ? inode.ino : index_.home_of(inode.ino);
-  if (folder == Ino::none || (!inode.is_folder() && inode.links > 1)) return;
-  if (wanted_.size() < kMaxLeasedFolders) wanted_.insert(folder);
-  someone_waits_ |= is_waiting;
-  if (due_ == 0 || wanted_.size() == 1 || is_waiting) wake_at(boot_time());
-}
-
-void Leases::wake_at(Time time) {
-  time = std::max<Time>(time, 1);
-  if (stopped_ || (due_ != 0 && due_ <= time)) return;
-  due_ = time;
-  timer_.expires_after(std::chrono::nanoseconds(time - boot_time()));
-  timer_.async_wait([this](std::error_code cancelled) {
-    if (cancelled || stopped_) return;
-    due_ = 0;
-    tick();
-  });
-}
-
-void Leases::tick() {
-  const Time now = boot_time();
-  if (now - uses_->last_use > kRenewFor) {
-    wanted_.clear();
-    asked_at_.clear();
-    return mark_used();
-  }
-  if (slots_taken_ == kMaxLeasedInodes || folder_count() >= kMaxLeasedFolders) {
-    // A tree that is larger than the table keeps the part that it has, for a while.
-    if (emptied_at_ == 0 || now - emptied_at_ > 60 * kSecond) start_afresh();
-    wanted_.clear();
-  }
-  if (!wanted_.empty()) take_wanted(now);
-  if (!wanted_.empty()) wake_at(now + kPollEvery);
-  for (const auto& [id, volume] : volumes_) {
-    if (volume->holder.folder_count() == 0 || volume->round_trip() > kLongestRoundTrip) continue;
-    if (volume->renewal_due() <= now) {
-      volume->holder.renew();  // its answer sets the timer
-    } else {
-      wake_at(volume->renewal_due());
-    }
-  }
-}
-
-void Leases::take_wanted(Time now) {
-  // A job that is filling a cold cache needs the link more, and its listings are yet to come.
-  if (!someone_waits_ && fetcher_.open_bulk_fetches() > 0) return;
-  const auto is_asking = [](const auto& item) { return item.second->holder.open_requests() > 1; };
-  if (std::ranges::any_of(volumes_, is_asking)) return;
-
-  absl::erase_if(asked_at_, [&](const auto& item) { return now - item.second > kAskAgainAfter; });
-  std::vector<Ino> folders;
-  absl::erase_if(wanted_, [&](Ino folder) {
-    if (folders.size() == kMaxFoldersWantedAtOnce) return false;
-    const LeaseHolder& holder = volume(volume_of(folder)).holder;
-    if (holder.is_withheld(folder))
-      return false;  // a build's output folder is asked for at its end
-    const std::optional<Inode> inode = index_.last_known(folder);
-    const bool is_affordable =
-        inode && (inode->size <= kMostNamesFetched || index_.was_listed(folder));
-    if (is_affordable && is_worth_asking(folder, now)) folders.push_back(folder);
-    return true;
-  });
-  if (std::exchange(someone_waits_, false) && !folders.empty()) add_neighbours(folders, now);
-  std::map<VolumeId, std::vector<Ino>> by_volume;
-  for (const Ino folder : folders) by_volume[volume_of(folder)].push_back(folder);
-  for (const auto& [id, some] : by_volume) volume(id).holder.take(some);
-}
-
-bool Leases::is_worth_asking(Ino folder, Time now) {
-  const auto found = volumes_.find(volume_of(folder));
-  return found != volumes_.end() && found->second->round_trip() <= kLongestRoundTrip &&
-         !found->second->holder.is_pending(folder) && asked_at_.emplace(folder, now).second;
-}
-
-// Those below the last folder that was missed come first, then those below its parent, and so on.
-void Leases::add_neighbours(std::vector<Ino>& folders, Time now) {
-  const Time patience = kSecond / 2 + 4 * volume(volume_of(folders.back())).round_trip();
-  rounds_ = now - std::exchange(last_wait_, now) > patience ? 0 : rounds_ + 1;
-  // One `cat` takes a round or two.
-  if (rounds_ < 2) return;
-  const size_t most = std::min(folders.size() + (size_t{2} << 2 * std::min<size_t>(rounds_ - 1, 8)),
-                               kMaxFoldersWantedAtOnce);
-  absl::flat_hash_set<Ino> seen;
-  Ino top = folders.back();
-  for (; top != Ino::none && !seen.contains(top); top = index_.home_of(top)) {
-    seen.insert(top);
-    for (std::deque<Ino> line = {top}; !line.empty(); line.pop_front()) {
-      if (folders.size() >= most || seen.size() > kMaxLeasedFolders) return;
-      const Ino folder = line.front();
-      const std::optional<Inode> inode = index_.last_known(folder);
-      if (!inode || (inode->size > kMostNeighboursNames && !index_.was_listed(folder))) continue;
-      const auto found = volumes_.find(volume_of(folder));
-      if (found == volumes_.end()) continue;
-      if (!found->second->holder.holds(folder) && is_worth_asking(folder, now))
-        folders.push_back(folder);
-      index_.for_each_name(folder, [&](const NameFact& name) {
-        if (name.type == DT_DIR && seen.insert(name.ino).second) line.push_back(name.ino);
-      });
-    }
-  }
-}
-
-// The cache learns from guesses what to keep, and a leased read makes none.
-void Leases::mark_used() {
-  const Time since = std::exchange(marked_at_, boot_time());
-  for (const auto& [id, volume] : volumes_) {
-    volume->holder.for_each_inode([&](Ino ino) {
-      if (last_use(ino) <= since) return;
-      index_.mark_used(ino);
-      const std::optional<Inode> inode = index_.last_known(ino);
-      const auto root = inode ? index_.view().find_chunk(inode->content, ino) : std::nullopt;
-      if (root) fetcher_.cache().segments().touch(root->segment);
-    });
   }
 }
 

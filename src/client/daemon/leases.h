@@ -3,13 +3,15 @@
 //
 // Whatever has to be guessed shows what is in use, so its folder is asked for. A program on the
 // mount waits for each guess, and `git status` would so learn of a tree one folder at a time. So
-// while such misses keep coming, more and more of the folders around them are asked for too. The
-// term is renewed only while programs have lately been using the share.
+// while such misses keep coming, more and more of the folders ahead of the program are asked for
+// too. When the table fills, the least used are given back. The term is renewed only while programs
+// have lately been using the share.
 #pragma once
 
 #include <asio/steady_timer.hpp>
 #include <map>
 
+#include "client/daemon/walk_order.h"
 #include "client/fetch/fetcher.h"
 #include "client/link/lease_holder.h"
 #include "client/link/link.h"
@@ -69,21 +71,52 @@ class Leases {
 
  private:
   class Volume;
+  // Of a program that is going through a tree.
+  struct Walk {
+    WalkOrder order;
+    size_t rounds = 0;  // of asking
+    Time last_round = 0;
+    std::vector<Ino> ahead;  // some of the folders that were then asked for before any use
+    Time last_progress = 0;  // when one of those was last used
+    Ino top{};                 // the highest folder whose tree has been asked for after a miss
+    Ino milestone{}, front{};  // the first and last folder of the last round, if more may follow
+    absl::flat_hash_set<Ino> left_behind;  // given back by make_room()
+  };
+  // Of one that is going through a folder's files.
+  struct Scan {
+    WalkOrder order;
+    size_t files = 0;  // that were last asked for
+    Time at = 0;
+  };
+
+  // A listing up to this size is fetched for a folder that is beside one in use.
+  static constexpr uint64_t kMostNeighboursNames = 500;
 
   Volume& volume(VolumeId id);
   void publish(const InodeVersions& versions);
   void withdraw(Ino ino);
-  Time last_use(Ino ino) const;
-  void start_afresh();
+  // When the inode was last read under its lease, or 0 if that was before `emptied_at_`.
+  Time stamp_of(Ino ino) const;
+  void refill_table();
   void fill_cache(const FolderVersions& versions);
   void add_reads(Batch& batch, LeaseReader writer) const;
   void give_back_moved_folders(const Batch& batch);
 
   void wake_at(Time time);
   void tick();
+  void make_room();
+  bool is_asking() const;
   void take_wanted(Time now);
+  void take(const std::vector<Ino>& folders);
+  bool take_files(const Inode& folder, Ino missed, Time now);
   bool is_worth_asking(Ino folder, Time now);
-  void add_neighbours(std::vector<Ino>& folders, Time now);
+  // How long a program that is going through a tree may pause.
+  Time patience_in(Ino folder);
+  std::function<bool(Ino)> was_used_lately(Time now) const;
+  void follow_walk(Time now);
+  void add_next_folders(Ino from, std::vector<Ino>& folders, Time now, bool only_onward = false);
+  // False if its subfolders are not to be looked at.
+  bool add_if_unleased(Ino folder, std::vector<Ino>& folders, uint64_t& files, Time now);
   void mark_used();
 
   Fetcher& fetcher_;
@@ -102,11 +135,13 @@ class Leases {
   uint16_t last_reader_ = static_cast<uint16_t>(LeaseReader::mount);
   std::map<VolumeId, std::unique_ptr<Volume>> volumes_;
 
-  absl::flat_hash_set<Ino> wanted_;
-  absl::flat_hash_map<Ino, Time> asked_at_;  // lately
-  bool someone_waits_ = false;               // for one of `wanted_`
-  Time last_wait_ = 0;
-  size_t rounds_ = 0;  // of asking, for a program that has kept waiting
+  absl::flat_hash_map<Ino, Ino> wanted_;       // folders, each with a file that was missed there
+  Ino waited_for_{};                           // the latest of those for which a program has waited
+  absl::flat_hash_map<Ino, Time> asked_at_;    // lately
+  absl::flat_hash_map<Ino, uint32_t> misses_;  // how often a program has lately waited for each
+  absl::flat_hash_map<Ino, Time> used_before_;  // each folder's last use before `emptied_at_`
+  Walk walk_;
+  absl::flat_hash_map<Ino, Scan> scans_;
   Time marked_at_ = 0;
 
   asio::steady_timer timer_;

@@ -63,7 +63,20 @@ void LeaseHolder::take(const std::vector<Ino>& folders) {
   KeepLeases request;
   std::ranges::remove_copy_if(folders, std::back_inserter(request.wanted),
                               [this](Ino folder) { return is_pending(folder); });
-  if (request.wanted.empty()) return;
+  if (!request.wanted.empty()) ask_for(std::move(request));
+}
+
+void LeaseHolder::take_files(Ino ino, std::vector<Ino> files, bool is_wide) {
+  if (!is_available_ || is_pending(ino)) return;
+  Folder& folder = folders_[ino];
+  KeepLeases request{.wanted = {ino}};
+  // That keeps the sequencer's one thread from reading the rows of old files.
+  if (!is_wide || folder.has_left_out_files) request.wanted_files = files;
+  folder.wanted_files = std::move(files);
+  ask_for(std::move(request));
+}
+
+void LeaseHolder::ask_for(KeepLeases request) {
   request.asked_at = next_asking_time();
   for (const Ino ino : request.wanted) {
     Folder& folder = folders_[ino];
@@ -80,11 +93,21 @@ void LeaseHolder::renew() {
   driver_.send({.asked_at = next_asking_time()});
 }
 
-void LeaseHolder::give_back(Ino folder) {
-  if (!folders_.contains(folder)) return;
+void LeaseHolder::give_back(const std::vector<Ino>& folders) {
   KeepLeases message;
-  lower(folder, Cover::nothing, message);
-  driver_.send(std::move(message));
+  for (const Ino folder : folders) {
+    if (folders_.contains(folder)) lower(folder, Cover::nothing, message);
+  }
+  if (!message.given_back.empty()) driver_.send(std::move(message));
+}
+
+void LeaseHolder::publish_all() {
+  for (const auto& [ino, held] : inodes_) refresh(ino);
+}
+
+bool LeaseHolder::covers_files_of(Ino folder) const {
+  const auto found = folders_.find(folder);
+  return found != folders_.end() && found->second.cover == Cover::files;
 }
 
 // The sequencer would take a folder that is not named to have been read until now. A job's edit
@@ -101,19 +124,24 @@ void LeaseHolder::give_back_all() {
 
 void LeaseHolder::fetch_versions(const LeaseNews& news) {
   open_takes_ -= open_takes_ > 0;
-  FetchVersions question{.session = session_};
+  FetchVersions question{.session = session_, .with_linked_files = driver_.can_lease_any_file()};
   for (const auto& [ino, cover] : news.granted) {
     const auto found = folders_.find(ino);
     if (found == folders_.end() || found->second.asked_at != news.answers) continue;
     Folder& folder = found->second;
     folder.coming = std::min(folder.coming, cover);
+    question.files = std::exchange(folder.wanted_files, {});  // such a request has no other folder
     if (folder.coming != Cover::nothing) question.folders.push_back({ino, folder.coming});
     if (folder.coming == Cover::nothing && folder.cover == Cover::nothing) folders_.erase(found);
   }
   if (question.folders.empty()) return;
   open_fetches_++;
   driver_.ask(question, [this, question, asked_at = news.answers, after = verdicts_](Reply reply) {
-    for (const FolderVersions& versions : reply.versions) install(versions, asked_at, after);
+    for (const FolderVersions& versions : reply.versions) {
+      install(versions, asked_at, after);
+      if (const auto found = folders_.find(versions.folder.ino); found != folders_.end())
+        found->second.has_left_out_files = versions.files.size() < question.files.size();
+    }
     if (reply.more) return;
     KeepLeases useless;
     for (const auto& [ino, cover] : question.folders) {
@@ -238,7 +266,13 @@ LeaseHolder::Withheld LeaseHolder::withhold(Withheld withheld) {
     if (withheld_[ino]++ == 0) refresh(ino);
   }
   for (const Ino folder : withheld.files_of) {
-    if (withheld_files_of_[folder]++ == 0) refresh_files_of(folder);
+    if (withheld_files_of_[folder]++ > 0) continue;
+    // Each removal from a very wide folder would otherwise go through all its files twice.
+    if (const auto found = folders_.find(folder);
+        found != folders_.end() && found->second.files.size() > kMaxLeasedFilesInFolder) {
+      for (const Ino file : std::exchange(found->second.files, {})) drop(file);
+    }
+    refresh_files_of(folder);
   }
   return withheld;
 }
@@ -282,7 +316,7 @@ void LeaseHolder::take_verdict(const Withheld& withheld, const Judgement& judgem
     const auto held = inodes_.find(inode.ino);
     if (inode.is_folder()) {
       if (inode.links == 0 || !user_.may(R_OK | X_OK, inode)) {
-        give_back(inode.ino);
+        give_back({inode.ino});
       } else if (held != inodes_.end()) {
         hold(InodeVersions::of(inode), Ino::none);
       }

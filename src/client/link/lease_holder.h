@@ -32,6 +32,8 @@ class LeaseHolder {
     virtual Time last_use(Ino) const { return now(); }
     // Likewise of a folder's listing, or of a name that it lacks.
     virtual Time last_listing(Ino) const { return now(); }
+    // Whether the servers have reached kAnyFileLeasesVersion.
+    virtual bool can_lease_any_file() const { return true; }
     virtual void leased(const FolderVersions&) {}
 
    protected:
@@ -52,9 +54,12 @@ class LeaseHolder {
 
   // Asks for these folders, and for a new term.
   void take(const std::vector<Ino>& folders);
+  // The same for some files of one folder, which needs can_lease_any_file(). Those of a folder that
+  // is not `wide` have been left out for being private to a colleague's job.
+  void take_files(Ino folder, std::vector<Ino> files, bool is_wide);
   // Asks for a new term, unless the last such request is unanswered.
   void renew();
-  void give_back(Ino folder);
+  void give_back(const std::vector<Ino>& folders);
   void give_back_all();
 
   Withheld withhold(std::string_view steps);
@@ -69,6 +74,12 @@ class LeaseHolder {
   void for_each_inode(const auto& visit) const {
     for (const auto& [ino, held] : inodes_) visit(ino);
   }
+  void for_each_folder(const auto& visit) const {
+    for (const auto& [ino, folder] : folders_) visit(ino, folder.files.size(), folder.asked_at);
+  }
+  // Has the driver publish again all that readers may rely on.
+  void publish_all();
+  bool covers_files_of(Ino folder) const;
   bool is_withheld(Ino ino) const { return withheld_.contains(ino); }
   // Whether take() would pass over the folder just now.
   bool is_pending(Ino folder) const;
@@ -79,6 +90,8 @@ class LeaseHolder {
     Cover coming{};  // the most that the request which is under way may still bring
     Time asked_at = 0;
     absl::flat_hash_set<Ino> files;
+    std::vector<Ino> wanted_files;    // by the request that is under way, if only some are
+    bool has_left_out_files = false;  // of the last such
     // These are about the inodes that it has ceased to cover.
     Time last_use = 0, last_listing = 0;
     std::vector<std::pair<Time, Ino>> used_files;  // that the sequencer has not been told of
@@ -92,6 +105,7 @@ class LeaseHolder {
   };
 
   Time next_asking_time();
+  void ask_for(KeepLeases request);
   void fetch_versions(const LeaseNews& news);
   void install(const FolderVersions& versions, Time asked_at, uint64_t fetched_after);
   // Adds it to `message`.

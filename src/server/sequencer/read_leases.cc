@@ -2,9 +2,12 @@
 
 #include <unistd.h>
 
+#include <ranges>
+
 #include "fs/snapshot.h"
 #include "server/sequencer/number_leases.h"
 #include "server/store/access.h"
+#include "server/store/leased_files.h"
 
 namespace ahead::server {
 namespace {
@@ -28,15 +31,25 @@ FactKey key_of_folder(Ino ino) { return fact_key(ino, Aspect::content); }
 
 }  // namespace
 
-void LeasedChanges::add(const InodeRow& row, bool is_private, bool is_renamed) {
+void LeasedChanges::add(const InodeRow& row, const Mutation& mutation, bool is_private,
+                        bool is_renamed) {
   const Inode& inode = row.inode;
   if (inode.is_folder() && (!is_private || is_renamed)) {
     Change& change = folders_[inode.ino];
     change.survives = Cover::nothing;
     change.binds_writer |= is_renamed;
-  } else if (!is_private && inode.links == 1 && !row.homes.empty()) {
-    Cover& survives = folders_[row.homes.front().folder].survives;
-    survives = std::min(survives, Cover::names);
+  }
+  if (!can_be_leased(row)) return;
+  const bool is_by_name = mutation.verb == Verb::remove || mutation.verb == Verb::rename;
+  for (const Home& home : row.homes) {
+    // The writer withholds the files of the folders that it names, but may hold this one under
+    // another of its names.
+    const bool binds_writer = is_by_name && inode.links > 1 && home.folder != mutation.folder &&
+                              home.folder != mutation.to_folder;
+    if (is_private && !binds_writer) continue;
+    Change& change = folders_[home.folder];
+    change.survives = std::min(change.survives, Cover::names);
+    change.binds_writer |= binds_writer;
   }
 }
 
@@ -128,6 +141,13 @@ void ReadLeases::handle(const std::shared_ptr<Caller>& caller, const KeepLeases&
     const bool has_time = answer.granted.size() < kMaxFoldersWantedAtOnce;
     answer.granted.push_back({ino, has_time ? grant(holder, ino, reach) : Cover::nothing});
   }
+  if (const auto [folder, cover] = answer.granted.front(); cover == Cover::files) {
+    for (const Ino file : request.wanted_files | std::views::take(kMaxFilesWantedAtOnce)) {
+      const bool is_here = volume_of(file) == volume_of(folder) && !in_snapshot(file);
+      const InodeRow* const row = is_here ? state_.find_within_budget(file) : nullptr;
+      if (row && is_leased_with(*row, folder)) end_privacy(holder, *row);
+    }
+  }
   state_.keep();
   // The FetchVersions that follows must see every change that has been judged without a recall.
   const bool is_open = state_.open_bytes() > EntryWriter::kHeadBytes;
@@ -148,7 +168,7 @@ Cover ReadLeases::grant(Holder& holder, Ino ino, Reach& reach) {
   if (!row || !row->inode.is_folder() || row->inode.links == 0 ||
       !may_browse(holder.caller->user, *row) || !reach.reaches(*row))
     return Cover::nothing;
-  Cover cover = row->inode.size > kMaxLeasedFilesInFolder ? Cover::names : Cover::files;
+  Cover cover = Cover::files;
   if (const auto found = folders_.find(ino); found != folders_.end()) {
     Folder& folder = found->second;
     if (folder.unanswered > 0 || folder.part(Cover::names).busy_until.except(holder.party) > now_)
@@ -160,14 +180,19 @@ Cover ReadLeases::grant(Holder& holder, Ino ino, Reach& reach) {
     prune(holder, ino);
     return Cover::nothing;
   }
-  // From now on its job is not the only one that may have read it.
-  if (const StreamId job = row->private_to; job != StreamId{} && sessions_.is_live(job)) {
-    const StreamRow* const stream = state_.find(stream_key(job));
-    if (!stream || Party(stream->uid, stream->session) != holder.party)
-      state_.change(inode_key(ino))->private_to = {};
-  }
+  end_privacy(holder, *row);
   set_cover(holder, ino, std::max(cover, holder.leases.at(ino).cover));
   return cover;
+}
+
+// From now on its job is not the only one that may have read it.
+void ReadLeases::end_privacy(const Holder& holder, const InodeRow& row) {
+  const StreamId job = row.private_to;
+  const Ino ino = row.inode.ino;
+  if (job == StreamId{} || !sessions_.is_live(job)) return;
+  const StreamRow* const stream = state_.find(stream_key(job));
+  if (!stream || Party(stream->uid, stream->session) != holder.party)
+    state_.change(inode_key(ino))->private_to = {};
 }
 
 bool ReadLeases::is_below_a_bar(const Holder& holder, Ino ino) const {
@@ -414,18 +439,27 @@ Clock::time_point ReadLeases::last_use(Ino ino, const Caller* except, StreamId s
   if (folders_.empty() && forgotten_use_ == Moment{}) return {};
   const InodeRow* const row = state_.find(ino);
   if (!row || is_private_to(state_, *row, stream)) return {};
-  const bool is_folder = row->inode.is_folder();
-  if (!is_folder && row->homes.empty()) return {};
-  const auto found = folders_.find(is_folder ? ino : row->homes.front().folder);
-  if (found == folders_.end()) return forgotten_use_;
-  const auto until = [&](const LatestByParty& used) {
-    return std::max(forgotten_use_, except ? used.except(party_of(*except)) : used.latest());
+  Moment last = forgotten_use_;
+  const auto note = [&](const LatestByParty& used) {
+    last = std::max(last, except ? used.except(party_of(*except)) : used.latest());
   };
-  const auto& [names, files] = found->second.parts;
-  if (is_folder) return until(with_passes ? names.used_until : names.widely_used_until);
-  const auto used = found->second.used_files.find(ino);
-  return std::max(until(files.widely_used_until),
-                  used == found->second.used_files.end() ? Moment{} : until(used->second));
+  if (row->inode.is_folder()) {
+    if (const auto found = folders_.find(ino); found != folders_.end()) {
+      const auto& [names, files] = found->second.parts;
+      note(with_passes ? names.used_until : names.widely_used_until);
+    }
+    return last;
+  }
+  if (row->homes.empty()) return {};
+  for (const Home& home : row->homes | std::views::take(kMaxFoldersOfLeasedFile)) {
+    const auto found = folders_.find(home.folder);
+    if (found == folders_.end()) continue;
+    const auto& [names, files] = found->second.parts;
+    note(files.widely_used_until);
+    const auto& used_files = found->second.used_files;
+    if (const auto used = used_files.find(ino); used != used_files.end()) note(used->second);
+  }
+  return last;
 }
 
 }  // namespace ahead::server

@@ -37,7 +37,7 @@ class LeasedChanges {
  public:
   // Before each change to an inode that exists. `is_private` says that it is the batch's own
   // (timestamps.h), so that no other session can have it leased.
-  void add(const InodeRow& row, bool is_private, bool is_renamed);
+  void add(const InodeRow& row, const Mutation& mutation, bool is_private, bool is_renamed);
   // A folder's place, mode or owner has changed.
   void add_wall(Ino folder, bool is_renamed) { folders_[folder].wall |= is_renamed ? 2 : 1; }
   bool empty() const { return folders_.empty(); }
@@ -47,8 +47,9 @@ class LeasedChanges {
 
   struct Change {
     Cover survives = Cover::files;
-    bool binds_writer = false;  // its client cannot tell which folder a rename or rmdir will hit
-    uint8_t wall = 0;           // 1 if its rights have changed; more if it has moved
+    bool binds_writer =
+        false;         // its client cannot tell which folder or linked file a name leads to
+    uint8_t wall = 0;  // 1 if its rights have changed; more if it has moved
   };
 
   absl::btree_map<Ino, Change> folders_;
@@ -151,6 +152,7 @@ class ReadLeases {
   static Clock::duration pause_of(const Folder& folder);
 
   Cover grant(Holder& holder, Ino ino, Reach& reach);
+  void end_privacy(const Holder& holder, const InodeRow& row);
   bool is_below_a_bar(const Holder& holder, Ino ino) const;
   void bar(Ino wall);
   bool add_way_to(Holder& holder, Ino ino);

@@ -10,11 +10,18 @@
 
 namespace ahead::inline wire {
 
+// From this version on, the sequencer also recalls a file that has several names, and grants
+// Cover::files for a folder of any width.
+inline constexpr FormatVersion kAnyFileLeasesVersion = 13;
+// A file with names in more folders is not leased, since each change recalls them all.
+inline constexpr size_t kMaxFoldersOfLeasedFile = 256;
+inline constexpr size_t kMaxFilesWantedAtOnce = 16 * 1024;
+
 // How much of a folder is leased. Each includes the one before.
 enum class Cover : uint8_t {
   nothing,
   names,  // the folder's own inode, and all its names
-  files,  // and the inodes that those lead to, but for subfolders and files with several names
+  files,  // and the inodes that those lead to, but for subfolders
 };
 
 struct FolderLease {
@@ -55,9 +62,11 @@ struct KeepLeases {
   // the build's next change in each folder would get a new time and be rolled back.
   std::vector<Time> unused_for;
   std::vector<FolderUse> uses;  // the same in detail, for as many of them as it has room for
+  // In the first of `wanted`. If they are private to another session's job, they cease to be.
+  std::vector<Ino> wanted_files;
 
   AHEAD_FIELDS(given_back, gives_back_all, asked_at, wanted)
-  AHEAD_ADDED_FIELDS(unused_for, uses)
+  AHEAD_ADDED_FIELDS(unused_for, uses, wanted_files)
 };
 
 // A recall always arrives before any renewal that was granted after it.
@@ -90,8 +99,13 @@ struct InodeVersions {
 struct FetchVersions {
   std::vector<FolderLease> folders;
   SessionId session{};  // files that are private to another session's job are left out
+  // The next two need kAnyFileLeasesVersion, since the sequencer may be an older server.
+  bool with_linked_files = false;
+  // Only these files are wanted. Otherwise all are, unless there are over kMaxLeasedFilesInFolder.
+  std::vector<Ino> files;
 
   AHEAD_FIELDS(folders, session)
+  AHEAD_ADDED_FIELDS(with_linked_files, files)
 };
 
 struct FolderVersions {

@@ -34,7 +34,7 @@ class Office {
   void lease(Ino folder) { link_to(folder).holder.take({folder}); }
   // Whether the folder has that name, if a lease tells.
   std::optional<bool> has_under_lease(Ino folder, const std::string& name);
-  void give_back(Ino folder) { link_to(folder).holder.give_back(folder); }
+  void give_back(Ino folder) { link_to(folder).holder.give_back({folder}); }
 
   const Time latency = one_of({kMillisecond, 5 * kMillisecond, 30 * kMillisecond});
   client::WarningRelay warnings{

@@ -1,13 +1,12 @@
 """Read leases answer without the servers, and yet never stale (docs/internals/leases.md)."""
 import os
-import re
 import signal
 import subprocess
 import time
-import urllib.request
 
 import pytest
 from harness import PYTHON, ahead, eventually, local
+from harness.rigs.leases import await_leases, metric
 from harness.stale import await_rest
 
 pytestmark = pytest.mark.lab(leases=True)
@@ -24,21 +23,6 @@ CHANGES = {"a write": ("echo new > top/below/file", "grep -q new top/link"),
            "a hard link": ("ln top/below/file twin; echo new > twin", "grep -q new top/below/file"),
            "a mode": ("chmod 755 top/below/file", "test -x top/below/file"),
            "a moved folder": ("mv top/below top/beside", "test ! -e top/below/file")}
-
-
-def metric(lab, name):
-    text = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-        f"http://{lab.server_config(lab.leader())['metrics']}/metrics").read().decode()
-    return int(re.search(rf"^ahead_{name} (\d+)", text, re.M)[1])
-
-
-def await_leases(client, script=LOOKS):
-    """Returns once the script runs on the mount without a word to the servers."""
-    def asks_nothing():
-        before = [metric(client.lab, name) for name in ("batches_passed_total", "fetches_total")]
-        client.plain(script)
-        return before == [metric(client.lab, name) for name in ("batches_passed_total", "fetches_total")]
-    eventually(asks_nothing)
 
 
 def holder(lab, script=LOOKS, **options):
@@ -108,7 +92,7 @@ def test_a_folder_that_is_closed_takes_the_leases_below_it_along(lab):
     office, centre = lab.client("office", "20ms", user="1234:1234"), lab.client("centre")
     centre.plain(TREE)
     shell = office.start_plain("cd top/below; echo ready; read; cat file", stdin=subprocess.PIPE)
-    shell.read_line(), await_leases(office)
+    shell.read_line(), await_leases(office, LOOKS)
     centre.plain("chmod 700 top")
     shell.tell()
     assert shell.finish(1).output == ""
@@ -188,7 +172,7 @@ for _ in range(200):
 pages[0] = ord("r")
 while pages[1] != ord("w"): pass
 print(text + open(sys.argv[1] + "/top/below/file").read(), end="")""")
-    await_leases(office)
+    await_leases(office, LOOKS)
     job = office.start(f"{PYTHON} {lab.scratch}/program.py {office.mount}")
     eventually(lambda: counters.read_text() == "r.")
     centre.plain(f"echo new >top/below/file; printf rw 1<>{counters}")
@@ -199,7 +183,7 @@ def test_a_colleagues_lease_that_is_not_being_used_rolls_nobody_back(lab):
     office, centre = holder(lab)
     script = "echo ready; read; sleep 0.1; echo new > top/below/file; : > top/new; stat top/below/file top/new"
     job = centre.start(f"ls -lR > /dev/null; {script}", stdin=subprocess.PIPE)
-    job.read_line(), await_leases(office), job.tell()
+    job.read_line(), await_leases(office, LOOKS), job.tell()
     assert job.finish().stats["wrong_guesses"] == 0 and metric(lab, "batches_held_by_leases_total") > 0
 
 
@@ -219,7 +203,7 @@ def test_a_job_guesses_what_it_reads_after_a_write_of_its_own(lab):
 def test_a_leased_read_does_not_overtake_a_name_that_was_guessed_before_it(lab):
     office, centre = lab.client("office", "20ms", user="1234:1234"), lab.client("centre")
     centre.plain(f"{TREE}; mkdir -m 711 locks")  # which cannot be leased, as it cannot be listed
-    await_leases(office)
+    await_leases(office, LOOKS)
 
     def guesses(script):
         return office.run(script).stats["guesses"]

@@ -165,6 +165,39 @@ TEST_F(ReadLeaseTest, AJobsPrivateFileIsNotLeasedToOthersAndItsWritesRecallNothi
   EXPECT_TRUE(goes_through({edit}));
 }
 
+TEST_F(ReadLeaseTest, APrivateFileThatIsAskedForIsLeasedAndRecalled) {
+  Mutation edit = append(file, "x");
+  edit.flags |= Mutation::kHasAuthor;
+  edit.time = std::chrono::nanoseconds(now.time_since_epoch()).count();
+  EXPECT_TRUE(goes_through({edit}));
+  ask<LeaseNews>(ann, KeepLeases{.asked_at = 1, .wanted = {below}, .wanted_files = {file}});
+  const FetchVersions question{.folders = {{below, Cover::files}}, .files = {file, other, top}};
+  const std::vector<InodeVersions> files = fetch(ann, question).versions.at(0).files;
+  ASSERT_EQ(files.size(), 1);  // the others have no name there
+  EXPECT_EQ(files[0].ino, file);
+  EXPECT_FALSE(goes_through({edit}));
+}
+
+TEST_F(ReadLeaseTest, AFileWithTwoNamesIsRecalledUnderBothAndEvenFromWhoeverRemovesTheOther) {
+  EXPECT_TRUE(goes_through({Mutation{.verb = Verb::link, .ino = file, .folder = top, .name = "l"}}));
+  wait(1h);
+  FetchVersions question{{{top, Cover::files}}};
+  EXPECT_TRUE(fetch(ann, question).versions.at(0).files.empty());
+  question.with_linked_files = true;
+  EXPECT_EQ(fetch(ann, question).versions.at(0).files.size(), 1);
+
+  take(ann, top), take(bob, top), take(bob, below);
+  EXPECT_FALSE(goes_through({append(file, "x")}));
+  send(ann, KeepLeases{.given_back = news(ann).recalled});
+  EXPECT_TRUE(goes_through());
+  EXPECT_FALSE(goes_through({remove(below, "f")}));
+  const LeaseNews recall = news(bob);
+  ASSERT_EQ(recall.recalled.size(), 1);
+  EXPECT_EQ(recall.recalled[0].folder, top);
+  send(bob, KeepLeases{.given_back = recall.recalled});
+  EXPECT_TRUE(goes_through());
+}
+
 TEST_F(ReadLeaseTest, AStreamThatEndsAndComesBackHasNoPrivateFiles) {
   Mutation edit = append(file, "x");
   edit.flags |= Mutation::kHasAuthor;

@@ -1,4 +1,5 @@
 #include "server/frontend/reading/fetch.h"
+#include "server/store/leased_files.h"
 
 #include <dirent.h>
 #include <unistd.h>
@@ -165,7 +166,11 @@ void Fetch::begin(const ListLosses& question) {
 }
 
 void Fetch::begin(const FetchVersions& question) {
-  if (question.folders.size() > kMaxFoldersWantedAtOnce) return refuse(EINVAL);
+  const size_t most_folders = question.files.empty() ? kMaxFoldersWantedAtOnce : 1;
+  if (question.folders.size() > most_folders || question.files.size() > kMaxFilesWantedAtOnce)
+    return refuse(EINVAL);
+  leased_files_ = question.files;
+  leases_linked_files_ = question.with_linked_files;
   leased_.assign(question.folders.begin(), question.folders.end());
   session_ = question.session;
 }
@@ -235,17 +240,23 @@ void Fetch::step_versions() {
   if (!row || !reach_.searches(*row) || !may(user_, R_OK, *row)) return;
   FolderVersions& versions =
       reply_.versions.emplace_back(InodeVersions::of(judged_for(user_, *row)));
-  if (cover != Cover::files || row->inode.size > kMaxLeasedFilesInFolder) return;
-  std::vector<Ino> files;
-  state_.scan(name_key(ino, ""), {}, [&](auto, auto value) {
-    const NameRow name = state_.parse<NameRow>(value).value_or(NameRow{});
-    if (name.type != DT_DIR) files.push_back(name.ino);
-    return true;
+  if (cover != Cover::files) return;
+  std::vector<Ino> files = std::exchange(leased_files_, {});
+  std::erase_if(files, [&](Ino file) {
+    return volume_of(file) != volume_of(row->inode.ino) || in_snapshot(file);
   });
+  if (files.empty() && row->inode.size <= kMaxLeasedFilesInFolder) {
+    state_.scan(name_key(ino, ""), {}, [&](auto, auto value) {
+      const NameRow name = state_.parse<NameRow>(value).value_or(NameRow{});
+      if (name.type != DT_DIR) files.push_back(name.ino);
+      return true;
+    });
+  }
   std::ranges::sort(files);  // so that they compress well
   count(files.size() * kVersionsBytes);
   for (const auto& file : load(files)) {
-    if (file && file->inode.links == 1 && !is_private_to_another(*file))
+    if (file && is_leased_with(*file, ino) && (file->inode.links == 1 || leases_linked_files_) &&
+        !is_private_to_another(*file))
       versions.files.push_back(InodeVersions::of(judged_for(user_, *file)));
   }
 }

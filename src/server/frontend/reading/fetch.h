@@ -103,6 +103,8 @@ class Fetch {
   std::unique_ptr<Difference> difference_;
   std::deque<Ino> inos_;
   std::deque<FolderLease> leased_;
+  std::vector<Ino> leased_files_;
+  bool leases_linked_files_ = false;
   std::deque<Ino> unvisited_;
 
   absl::flat_hash_map<int, std::pair<Hash, std::string>> last_index_;  // at each height

@@ -1,0 +1,44 @@
+# Leases without cliffs
+
+**The problem.** A read that no lease covers costs a round trip, so each limit of the leases was a cliff. At 60 ms, a walk fell to 15 files a second
+once the table of 262,144 inodes was full. So did one of a directory with over 20,000 names, of hard-linked files such as a conda environment's, and of the files that a colleague's running job had just made.
+
+## A full table
+
+| Option | Verdict |
+|---|---|
+| A larger table | It moves the cliff, and every job maps it |
+| Give everything back and begin again | A build beside the walk loses its leases too |
+| Give back the least recently used directories, until half is free | Built. Readers already stamp each directory on a path |
+
+Giving back alone did not do. Leases were asked for ahead in the order of the cache's index, which a large tree outgrows: they were given back before the program reached them.
+So [`WalkOrder`](../src/client/daemon/walk_order.h) picks among the three orders that tools use, by what has just been used. A program that is served in time misses nothing, so nothing prompted the next round. It is now asked for when the program reaches the first directory of the last.
+
+## Files that a directory's lease left out
+
+A lease is still of a directory, and a change to any file in it recalls it. Only the set of versions that the client fetches is new.
+
+- **Wide directories.** The client names the files that it wants: 8, then 64, and so on. One `stat` there must not cost the servers a scan of a million rows.
+- **A running job's files** are private to it, which spares that job new times. To lease them all would end that for a whole build, at one look by a colleague. So only the files that are asked for cease to be private.
+- **Several names.** The sequencer knows every directory that has a name for a file, and now recalls them all. A writer withholds only the leases of the directories that its change names. So a `remove` or `rename` recalls the writer's own lease on the others.
+  A file with names in over 256 directories stays unleased, since each change to it would recall them all.
+
+Both need format version 13, because an older sequencer would not recall.
+
+## Figures
+
+One run of `bench/main.py --servers 1 mount-trees`, at 60 ms, on four cores of a machine whose load was over 100. The cliff was 67 ms a file.
+
+| Work | Seconds | For each file, ms |
+|---|---|---|
+| `find` over 400,000 files: the slowest 20,000, in a first and a second walk | 3.02, 2.45 | 0.15, 0.12 |
+| One directory of 60,000 files | 5.1 | 0.09 |
+| 5,000 hard links | 1.04 | 0.21 |
+| `ls -l` of 3,000 files that a running job has made | 1.46 | 0.49 |
+
+The slowest 20,000 took 2.5 times as long as the quickest, where the bar is 2.
+
+## What is left
+
+- `ls -l` still takes a round trip for each file while a colleague keeps changing that directory. A lease there would hold up the writer. The cure is one guess for many files, which leases cannot give.
+- No simulator makes hard links, so their recalls rest on unit tests and system tests.

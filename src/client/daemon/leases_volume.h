@@ -1,0 +1,47 @@
+// What joins the LeaseHolder of one volume to its link and to the tables of Leases.
+#pragma once
+
+#include "client/daemon/leases.h"
+
+namespace ahead::client {
+
+class Leases::Volume final : LeaseHolder::Driver {
+ public:
+  Volume(Leases& all, VolumeId id) : all_(all), id_(id) {}
+
+  Link& link() const { return all_.link_of_(id_); }
+  Time round_trip() const { return link().timing().round_trip(); }
+  // Over a slower link a term would be over before the next could begin.
+  bool is_near_enough() const {
+    return round_trip() <= (kLeaseTrustNanoseconds - kRenewalMargin) / 2;
+  }
+  bool can_lease_any_file() const override { return link().version() >= kAnyFileLeasesVersion; }
+  Time renewal_due() const { return holder.until() - round_trip() - kRenewalMargin; }
+
+  LeaseHolder holder{*this};
+
+ private:
+  // How long before the end of a term its renewal should be back.
+  static constexpr Time kRenewalMargin = 120 * kMillisecond;
+
+  Time now() const override { return boot_time(); }
+  void send(KeepLeases message) override { link().tell(std::move(message)); }
+  void ask(FetchVersions question, Session::OnReply on_reply) override {
+    const bool is_bulk =
+        question.folders.size() > 64 || question.files.size() > kMostNeighboursNames;
+    link().ask(std::move(question), is_bulk ? Lane::bulk : Lane::urgent, std::move(on_reply));
+  }
+  void publish(const InodeVersions& versions) override { all_.publish(versions); }
+  void withdraw(Ino ino) override { all_.withdraw(ino); }
+  void extend(Time until) override { all_.table_.until[static_cast<uint32_t>(id_)] = until; }
+  Time last_use(Ino ino) const override { return std::max(all_.stamp_of(ino), all_.emptied_at_); }
+  Time last_listing(Ino ino) const override {
+    return std::max(all_.uses_->uses[all_.table_.slot_of(ino)].read.last({}), all_.emptied_at_);
+  }
+  void leased(const FolderVersions& versions) override { all_.fill_cache(versions); }
+
+  Leases& all_;
+  const VolumeId id_;
+};
+
+}  // namespace ahead::client

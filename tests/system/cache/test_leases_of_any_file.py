@@ -1,0 +1,66 @@
+"""Hard links, wide directories, a running job's files and trees beyond the table are leased too, and never stale."""
+import subprocess
+
+import pytest
+from harness import PYTHON
+from harness.rigs.leases import await_leases, metric, questions
+
+pytestmark = pytest.mark.lab(leases=True)
+
+# Changes by the file's other name, each with what `stat` then shows: its links, size and mode.
+BY_THE_OTHER_NAME = {"echo more >>packages/tool": "2 9 644", "chmod 755 packages/tool": "2 4 755", "rm packages/tool": "1 4 644",
+                     "ln packages/tool third": "3 4 644", "touch new; mv new packages/tool": "1 4 644"}
+LOOK = "stat -c '%h %s %a' environment/tool"
+
+
+def make(count, call):
+    return f"""{PYTHON} -c 'import os
+for name in map(str, range({count})): {call}'"""
+
+
+@pytest.mark.parametrize("writer", ["a colleague", "the mount", "a job"])
+def test_a_hard_linked_file_is_leased_and_shows_changes_by_its_other_name(lab, writer):
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    centre.plain(f"umask 22; for n in $(seq 0 {len(BY_THE_OTHER_NAME)}); do (mkdir -p $n/packages $n/environment; cd $n;"
+                 "echo old >packages/tool; ln packages/tool environment); done")
+    write = {"a colleague": centre.plain, "the mount": office.plain, "a job": office.run}[writer]
+    for number, (change, shown) in enumerate(BY_THE_OTHER_NAME.items()):
+        await_leases(office, f"cd {number}; {LOOK}")
+        write(change, cwd=str(number))
+        assert office.plain(LOOK, cwd=str(number)).output == f"{shown}\n", change
+
+
+def test_a_directory_of_over_20000_files_is_leased_as_it_is_walked(lab):
+    office, centre = lab.client("office", "10ms"), lab.client("centre")
+    centre.run("mkdir wide; cd wide; " + make(20_500, 'open(name, "w").close()'))
+    look = "ls -U wide | sed -n '1,3000s|^|wide/|p' | xargs stat -c %s"
+    await_leases(office, "ls -U wide >/dev/null")
+    assert questions(office, look) < 1000
+    await_leases(office, look)
+    centre.plain("echo new >wide/$(ls -U wide | sed -n 2000p)")
+    assert office.plain(f"{look} | grep -vx 0").output == "4\n"
+
+
+def test_the_files_of_a_colleagues_running_job_are_leased_and_its_next_write_is_seen(lab):
+    office, centre = lab.client("office", "10ms"), lab.client("centre")
+    files = make(3000, 'open(name, "w").close()')
+    job = centre.start(f"mkdir new; cd new; {files}; echo; read -r _; echo new >2222; echo; read -r _", stdin=subprocess.PIPE)
+    job.read_line()
+    await_leases(office, "ls new >/dev/null")
+    assert questions(office, "stat new/* >/dev/null") < 1000
+    await_leases(office, "stat new/* >/dev/null")
+    job.tell(), job.read_line()
+    assert office.plain("stat -c %s new/2222").output == "4\n"
+    job.tell(), job.finish()
+
+
+def test_a_walk_beyond_the_table_gives_back_the_leases_that_it_has_left_behind(lab):
+    office, centre = lab.client("office", "2ms"), lab.client("centre")
+    centre.run("mkdir tree first; touch first/file; cd tree; " + make(17_000, 'os.makedirs(f"{int(name) % 100}/{name}")'))
+    await_leases(office, "stat first/file")
+    office.run("find tree")
+    assert questions(office, "test $(find tree -type d | wc -l) = 17101") < 17_000
+    assert metric(lab, "leased_folders") < 16 * 1024
+    centre.plain("echo new >first/file")
+    assert office.plain("stat -c %s first/file").output == "4\n"
+    await_leases(office, "stat first/file; ls tree/7/7 tree/99/16999")
