@@ -19,6 +19,7 @@
 #include "base/durable.h"
 #include "base/limits.h"
 #include "base/log.h"
+#include "base/mutex.h"
 #include "base/proc.h"
 
 namespace ahead::client::mount {
@@ -225,6 +226,25 @@ std::vector<pid_t> all_threads() {
   return threads;
 }
 
+// To open the file takes longer than to read it, so those of a few threads stay open. One gives
+// ESRCH once its thread has ended, whoever has that id by then.
+std::shared_ptr<const Fd> registers_file_of(pid_t thread, bool afresh) {
+  struct Kept {
+    Mutex mutex;
+    pid_t thread AHEAD_GUARDED_BY(mutex) = 0;
+    std::shared_ptr<const Fd> file AHEAD_GUARDED_BY(mutex);
+  };
+  static auto& all = *new std::array<Kept, 16>;  // a worker may outlive main()
+  Kept& kept = all[thread % all.size()];
+  if (const MutexLock lock(kept.mutex); kept.file && kept.thread == thread && !afresh)
+    return kept.file;
+  auto file = std::make_shared<const Fd>(
+      open(concat("/proc/", thread, "/syscall").c_str(), O_RDONLY | O_CLOEXEC));
+  const MutexLock lock(kept.mutex);
+  kept.thread = thread;
+  return kept.file = std::move(file);
+}
+
 bool has_mapping(pid_t thread, uint64_t inode, std::string_view letters) {
   std::ifstream maps("/proc/" + std::to_string(thread) + "/maps");
   std::string range, rights, offset, device, path;
@@ -240,10 +260,14 @@ bool has_mapping(pid_t thread, uint64_t inode, std::string_view letters) {
 std::string Caller::read_registers(int attempts) const {
   // A request can arrive before its sender has gone to sleep.
   constexpr int kYields = 50;
-  const Fd registers(open(concat("/proc/", thread_, "/syscall").c_str(), O_RDONLY | O_CLOEXEC));
+  std::shared_ptr<const Fd> registers = registers_file_of(thread_, false);
   for (int attempt = 0; attempt < attempts; attempt++) {
     char line[256];
-    const ssize_t length = pread(registers.get(), line, sizeof line, 0);
+    ssize_t length = pread(registers->get(), line, sizeof line, 0);
+    if (length < 0 && attempt == 0) {
+      registers = registers_file_of(thread_, true);
+      length = pread(registers->get(), line, sizeof line, 0);
+    }
     if (length <= 0) break;
     if (line[0] != 'r') return {line, static_cast<size_t>(length)};
     if (attempt < kYields) {
@@ -484,6 +508,14 @@ bool anybody_maps_as_code(uint64_t inode) {
   return names && std::ranges::any_of(*names, [&](const std::string& name) {
            return isdigit(name[0]) && maps_as_code(std::stoi(name), inode);
          });
+}
+
+bool is_jobs_runtime(pid_t thread) {
+  std::error_code hidden;
+  return std::filesystem::read_symlink(concat("/proc/", thread, "/exe"), hidden)
+      .filename()
+      .native()
+      .starts_with("ahead-runtime");
 }
 
 bool shows_mappings(pid_t thread) {

@@ -142,6 +142,8 @@ bool maps_shared(pid_t thread, uint64_t inode);
 bool maps_as_code(pid_t thread, uint64_t inode);
 // The same for every process that can be seen. It is slow.
 bool anybody_maps_as_code(uint64_t inode);
+// Whether it is a thread of a job, other than a plain program's.
+bool is_jobs_runtime(pid_t thread);
 // False once the thread has ended, or if it cannot be seen.
 bool shows_mappings(pid_t thread);
 // For a thread in flock or fcntl: whether that call's descriptor has a write lease (F_SETLEASE) on

@@ -30,7 +30,9 @@ StepWriter steps_of(std::span<const Guess> guesses) {
 
 }  // namespace
 
-void Walk::resume() {
+void Walk::resume(const Place& looked_up) {
+  // To read the caller's system call takes as long as all the rest of a leased look-up.
+  if (std::exchange(next_, {}) == looked_up && looked_up.folder != Ino::none) return;
   std::optional<SystemCall> call = caller_.system_call();
   if (call && call == call_) return;
   // Guesses that are open stay so if we merely failed to look.
@@ -198,6 +200,12 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
     found = cached_name(folder, name);
   }
   if (!found) return fetch(ino, name);
+  if (is_leased_passage(folder, name, *found)) {
+    answer_ = Answer::none;
+    const std::string rest = names_after(paths_, name);
+    next_ = {found->ino, rest.substr(0, rest.find('/'))};
+    return *found;
+  }
   const bool is_sketch = is_volume_root(found->ino) && may_sketch(ino, name);
 
   // A move had better wait for its folders' servers now, before it keeps other moves waiting.
@@ -236,6 +244,16 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   const bool only_looks = paths_.size() == 1 && paths_[0].goal == Goal::none;
   may_have_ended_ = only_looks && !found->is_folder() && !found->is_symlink();
   return *found;
+}
+
+bool Walk::is_leased_passage(const Inode& folder, std::string_view name, const Inode& found) const {
+  if (!found.is_folder() || !call_ || call_->paths.size() != 1 || paths_[0].goal != Goal::none ||
+      !open_guesses_.empty() || is_searched_for_dots(paths_, name))
+    return false;
+  const Guess guesses[] = {guess_about(folder, Aspect::access),
+                           {Aspect::name, folder.ino, name, static_cast<uint64_t>(found.ino)},
+                           guess_about(found, Aspect::access)};
+  return goes_on(folder.ino, name, found) && share_.client().is_leased(guesses);
 }
 
 bool Walk::may_sketch(Ino folder, std::string_view name) const {
@@ -358,7 +376,7 @@ void Walk::follow(std::string target) {
 }
 
 Result<Inode> Walk::confirmed(Ino ino, Aspect aspect) {
-  if (answer_ == Answer::confirmed && found_.ino == ino) return found_;
+  if (has_confirmed(ino)) return found_;
   AHEAD_TRY(guess_dot_dots());
   if (is_astray(ino)) return start_again();
   Inode inode;

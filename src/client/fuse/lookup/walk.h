@@ -28,7 +28,7 @@ class Walk {
         dot_dot_(share, dentries, self_access.device(), thread) {}
 
   // Begins each request. Forgets the earlier ones unless they belong to the same system call.
-  void resume();
+  void resume(const Place& looked_up);
   const std::optional<SystemCall>& call() const { return call_; }
   bool on_descriptor() const { return call_ && call_->on_descriptor; }
 
@@ -53,6 +53,8 @@ class Walk {
   bool met_last_victim() const { return met_last_victim_; }
   // Whether a look-up of this call may have given the kernel this inode.
   bool has_reached(Ino ino) const { return open_guesses_.has_reached(ino); }
+  // Whether the latest look-up found this inode, and confirmed its attributes.
+  bool has_confirmed(Ino ino) const { return answer_ == Answer::confirmed && found_.ino == ino; }
   // Whether the latest look-up found this inode by its number.
   bool came_by_number(Ino ino) const { return by_number_ && found_.ino == ino; }
   // The latest look-up's name, if it found this inode.
@@ -126,6 +128,8 @@ class Walk {
   // volume's root, the caller had better wait for that volume in its next request. This says
   // whether the kernel is sure to make one before it uses more than the root's number.
   bool may_sketch(Ino folder, std::string_view name) const;
+  // Whether the name is a folder on the way of a call that changes nothing, and needs no guess.
+  bool is_leased_passage(const Inode& folder, std::string_view name, const Inode& found) const;
   Result<Inode> answer(Ino folder, std::string_view name);
   Result<Inode> fetch(Ino folder, std::string_view name);
   // After ESTALE from a folder. True if its path has ceased to lead to it, and false if it has come
@@ -173,6 +177,7 @@ class Walk {
   Inode found_;
   bool by_number_ = false;
   bool is_again_ = false;  // the one before it was of the same name
+  Place next_;             // the look-up that is sure to follow it, if it was under a lease
   Ino found_before_{};     // under another name
   enum class Answer : uint8_t { none, guessed, confirmed } answer_{};
   // These outlast a call, since it may not be known where one ends.

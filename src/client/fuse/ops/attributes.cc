@@ -117,9 +117,15 @@ Status show_attributes(Request& request, MountState& user, const Inode& inode,
   Result<struct stat> status = status_as(request, user, inode);
   AHEAD_TRY(status);
   const bool is_kept = fit_to_reply(request, *status, !file);
-  if (open && !tell_of_growth(user, *open, status->st_size) && is_kept)
+  double timeout = 0;
+  if (open && !tell_of_growth(user, *open, status->st_size) && is_kept) {
     open->note_size_known(status->st_size, changes);
-  request.reply(fuse_reply_attr, &*status, 0.0);
+    // A 32-bit program that shares the descriptor would get the true inode number from fstat.
+    if (file && !alias_of(request.node) && !request.is_self_access() &&
+        !user.narrow_numbers.has_given_any())
+      timeout = user.kept_attributes.lend_to_reader(inode, *open, request.thread);
+  }
+  request.reply(fuse_reply_attr, &*status, timeout);
   return {};
 }
 
@@ -137,6 +143,8 @@ Status get_own_attributes(Request& request, Ino ino, fuse_file_info* file) {
   if (mount.kernel_files.find(ino)) AHEAD_TRY(catch_up_with_other_users(mount, ino));
   const Result<Inode> inode = inode_to_show(request, ino);
   AHEAD_TRY(inode);
+  if (!inode->is_folder() && !mount.kernel_files.find(ino) && !request.walk().has_reached(ino))
+    mount.kept_attributes.note_shortcut(ino);
   return show_attributes(request, mount, *inode, file);
 }
 

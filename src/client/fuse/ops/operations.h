@@ -49,7 +49,7 @@ void withhold_growth(MountState& mount, fuse_ino_t number, struct stat& status);
 // If a running program's file has changed, and the request only looks at it, has the kernel keep
 // none of the reply's attributes, for which it would drop the program's pages. True if it has.
 bool spare_running_program(Request& request, fuse_ino_t node);
-// The kernel may keep neither the name nor the attributes.
+// The kernel may not keep the name, and keeps the attributes only as KeptAttributes allows.
 Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
                                   const Inode& inode);
 

@@ -2,7 +2,6 @@
 
 #include <sys/file.h>
 
-#include <filesystem>
 #include <random>
 
 #include "base/log.h"
@@ -23,15 +22,6 @@ constexpr int kMostLooks = 4;
 constexpr LockOwner kAllHolders{.id = 0, .flock = true};
 
 enum class Flock : uint8_t { none, shared, exclusive };
-
-// It takes a folder's lock on the servers by itself, and in the kernel too.
-bool is_jobs_runtime(pid_t thread) {
-  std::error_code hidden;
-  return std::filesystem::read_symlink(concat("/proc/", thread, "/exe"), hidden)
-      .filename()
-      .native()
-      .starts_with("ahead-runtime");
-}
 
 uint64_t random_machine() {
   std::random_device random;
@@ -253,7 +243,8 @@ FolderLocks::~FolderLocks() {
 }
 
 Status FolderLocks::note_open(Request& request, const std::shared_ptr<Handle>& handle, int flags) {
-  // opendir and fts give that flag, and a walk of a tree must not pay for each folder.
+  // opendir and fts give that flag, and a walk of a tree must not pay for each folder. A job's
+  // runtime takes a folder's lock on the servers by itself, and in the kernel too.
   if ((flags & O_NONBLOCK) || request.is_self_access() || MountTraits::is_exported ||
       is_jobs_runtime(request.thread))
     return {};

@@ -92,11 +92,11 @@ Request::~Request() {
     mount.interrupts.remove(*this);
 }
 
-Walk& Request::walk() {
+Walk& Request::walk(const Place& looked_up) {
   if (!walk_) {
     // An NFS server's thread makes no system call, and its requests are unrelated.
     walk_ = mount.walks.take(MountTraits::is_exported ? 0 : thread);
-    walk_->resume();
+    walk_->resume(looked_up);
   }
   return *walk_;
 }

@@ -24,7 +24,8 @@ class Request final : public PendingCall {
   fuse_ino_t node = 0;              // that it is about
   std::shared_ptr<void> unlinking;  // see Unlinks::begin
 
-  Walk& walk();
+  // A LOOKUP says which name it is for, at its first call of this.
+  Walk& walk(const Place& looked_up = {});
   bool is_self_access() const { return mount.self_access.is(thread); }
   bool is_from_32_bit_program() { return !walk().call() && is_32_bit_program(thread); }
   bool interrupted() const { return interrupted_; }

@@ -1,0 +1,37 @@
+# What may the kernel keep?
+
+**The problem.** A warm `read` of 4 KiB took 37 times as long as on libfuse's passthrough example with its cache on. The pages were cached, but the kernel asked for the file's attributes before each read, since we gave them no lifetime.
+A warm `stat` took four times as long as on that example with its cache off.
+
+**Why a lifetime alone is wrong.** The kernel's timer starts when the caller wakes, and stands still in a suspension. So no promise may rest on it. An experiment that let the kernel keep names and attributes for part of a lease was 20 times faster on `find`, and could be stale.
+
+**What we built** rests on no timer ([`kept_attributes.h`](../src/client/fuse/inode/kept_attributes.h)). Names are still never kept.
+
+| Change | Why it is exact |
+|---|---|
+| A `stat`'s LOOKUP lends the attributes to the same call | Every later use of the path sends its own LOOKUP |
+| The GETATTR before a read lends them to later reads | An open file is promised only to be as new as its open, and the loan is taken back at each open, lock, local write and piece of news |
+| Under leases, the caller's system call is read once for a path, not for each name. Its `/proc` file stays open | The next names are those that the first reading predicted |
+
+**What had to be kept out.**
+
+- A shared host's kernel judges users by the attributes, so nothing is lent there. Nor on a gateway.
+- `fstat` of an `O_PATH` descriptor, or `stat` of a bind-mounted file, sends no LOOKUP. Such files get no loans.
+- The daemon learnt who was reading from the GETATTR before each read, and used that to [keep zeros from a log's followers](followers-zeros.md). It now waits for unseen readers when such a file first grows.
+- Before Linux 5.16 nothing is lent.
+
+**What is left.** Each lasts at most 20 ms. A killed daemon's pages can still be read. A 32-bit program without large files that inherits a busy descriptor can be shown its 64-bit inode number, and so gets `EOVERFLOW`.
+The first `stat` of a file that was bind-mounted from an ordinary descriptor can use a loan.
+
+## Figures
+
+`bench/main.py --servers 1 mount-calls`, at 60 ms. These are from four cores of a machine whose load was over 100: one run before, and several after.
+
+| Microseconds | Before | After | Over passthrough, before and after | Bar |
+|---|---|---|---|---|
+| `read` of 4 KiB | 26.7 | 0.54 | 36.9, 0.93 | 2 |
+| `stat` of a path of four names | 482 | 85 to 158 | 4.1, 0.86 to 1.8 | 0.7 |
+| `open`, `read` and `close` | 829 | 152 to 300 | | |
+
+**The floor of `stat`** is its four LOOKUPs, each of which wakes two threads. They dominate the profile. Only names that the kernel keeps would remove them.
+We tried again to [poll `/dev/fuse`](mount-speed.md) for 60 µs before sleeping. It gave 90 µs against 151 in one pair of runs, and 98 against 85 in the next. It is left out.

@@ -1,0 +1,72 @@
+"""The kernel keeps a file's attributes for a moment, and no `stat` or `read` is the staler for it."""
+import subprocess
+
+import pytest
+from harness import PYTHON
+from harness.lab import KERNEL
+
+# Two threads use the file without a pause, so that the kernel always has its attributes. Each line of input is answered by
+# what the main thread finds then.
+BUSY = """{python} -uc 'import os, sys, threading
+{prepare}
+def keep_using():
+    while True: {use}
+for _ in range(2): threading.Thread(target=keep_using, daemon=True).start()
+print()
+for _ in sys.stdin: print({look})
+os._exit(0)'"""
+
+
+def busy(client, prepare, use, look):
+    program = client.start_plain(BUSY.format(python=PYTHON, prepare=prepare, use=use, look=look), stdin=subprocess.PIPE)
+    program.read_line()
+
+    def ask():
+        program.tell()
+        return program.read_line().strip()
+    return ask
+
+
+@pytest.mark.parametrize("prepare, look", [
+    ("", 'os.stat("file")'),
+    ('os.link("file", "twin")', 'os.stat("twin")'),
+    ('place = os.open("file", os.O_PATH)', "os.fstat(place)")], ids=["its name", "another name", "O_PATH"])
+def test_a_stat_shows_a_colleagues_saved_write_beside_other_stats(lab, prepare, look):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain(":>file")
+    size = busy(office, prepare, 'os.stat("file")', f"{look}.st_size")
+    for count in range(1, 41):
+        with open(centre.mount / "file", "ab") as file:
+            file.write(b"x")
+        assert size() == str(count)
+
+
+@pytest.mark.parametrize("writer", ["plain", "run"])
+def test_a_busy_reader_sees_this_machines_overwrite_at_once(lab, writer):
+    office = lab.client("office")
+    office.plain("printf 00 >file")
+    read = busy(office, 'file = os.open("file", 0)', "os.pread(file, 2, 0)", "os.pread(file, 2, 0).decode()")
+    for number in map(str, range(10, 30)):
+        getattr(office, writer)(f"printf {number} 1<>file")
+        assert read() == number
+
+
+@pytest.mark.skipif(KERNEL < (5, 16), reason="the kernel keeps no attributes there")
+def test_a_busy_reader_needs_no_request_for_each_read(lab):
+    office = lab.client("office")
+    office.plain("printf 00 >file")
+    sleeps = office.plain(f"""{PYTHON} -c 'import os, resource
+file, before = os.open("file", 0), resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
+for _ in range(50000): os.pread(file, 2, 0)
+print(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw - before)'""").output
+    assert int(sleeps) < 5000
+
+
+def test_threads_that_share_a_descriptor_read_no_padding_as_a_colleague_appends(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("printf x >log")
+    seen = busy(office, 'file, zeros = os.open("log", 0), []', 'b"\\0" in os.pread(file, 4096, 0) and zeros.append(1)',
+                'len(zeros), len(os.pread(os.open("log", 0), 4096, 0))')
+    for size in range(2, 22):
+        centre.plain("printf x >>log")
+        assert seen() == f"0 {size}"
