@@ -22,7 +22,7 @@ besides. With some thousand processes that took about 80 ms of a processor, so i
 - **New content.** `utimensat` gives `IN_MODIFY`, but the kernel takes the size from its answer whatever it has heard since, which could cut a mapping short. An open for writing with an empty `fallocate` is safe and gives `IN_CLOSE_WRITE` too,
   but would give `ETXTBSY` to somebody who starts the file. So executable files get the first.
 
-## Shared hosts get no echoes
+## Shared hosts get no echoes on real inodes
 
 Every watcher of a folder there hears every echo, whichever user it was made for.
 
@@ -31,9 +31,10 @@ Every watcher of a folder there hears every echo, whichever user it was made for
 | No echo while `/proc` shows a watch of a user who may not list the folder | Built first. A user who has been shut out parks the descriptor in a socket, and hears a colleague's new names. That widened host1 |
 | No echo unless every user who has looked the folder up may list it | A watch on the root, or on an inherited working folder, needs no look-up |
 | Echoes only in folders that everybody may list | It leaves out every team's folder, silently. And `rm secret; chmod 755 .` would be judged by the later mode |
-| None at all, and a job is refused a watch, as in the last release | Chosen. The job asks the mount by looking up one name |
+| None at all, and a job is refused a watch, as in the last release | Chosen at first. But editors and build watchers then failed on the machines where most people work |
+| A [mirror](../src/client/fuse/inotify/mirrors.h) for each user and inode | Chosen. A job watches a node that only its user can look up, and the echoes are played there. A plain program names its own path, so it cannot be given one |
 
-A second reading accepted the change to `test_rare_file_calls.py`. The test of refused watches in `test_local_files.py` had been left failing, and now checks that the watch hears. The refusal is tested on a shared host.
+A second reading accepted the change to `test_rare_file_calls.py`. The test of refused watches in `test_local_files.py` had been left failing, and now checks that the watch hears.
 
 ## Wrong guesses
 

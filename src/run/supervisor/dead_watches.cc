@@ -17,6 +17,7 @@
 #include "run/state/watch_numbers.h"
 #include "run/supervisor/output/worker.h"
 #include "run/supervisor/start/region.h"
+#include "wire/local/watch_probe.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
@@ -27,6 +28,10 @@ class Paths {
  public:
   // Empty if it cannot be found. After one call has failed in an outage, no more are made.
   std::string of(Ino ino) {
+    if (has_mirrors_) {
+      return concat(mount_, "/", kByInodeFolder, "/", kMirrorPrefix, job().settings.user.uid, "-",
+                    uint64_t(ino));
+    }
     if (ino == Ino::root) return mount_;
     const auto [known, is_new] = paths_.try_emplace(ino);
     if (is_new && !is_cut_off_) known->second = search(ino);
@@ -67,6 +72,9 @@ class Paths {
   }
 
   const std::string mount_{job().settings.mount.text()};
+  const bool has_mirrors_ =
+      ::access(concat(mount_, "/", kByInodeFolder, "/", kWatchProbe).c_str(), F_OK) != 0 &&
+      errno == EOPNOTSUPP;
   std::map<Ino, std::string> paths_, names_;
   std::set<Ino> listed_;
   bool is_cut_off_ = false;

@@ -6,32 +6,10 @@ from harness import eventually, local
 from harness.rigs import host_kernel as host_kernel_rig
 from harness.rigs.callers import python
 from harness.rigs.host import ALICE, EVE, Login, session
+from harness.rigs.watches import STEPS, Watch
 from harness.stale import NEW, PAUSE, Stale
 
 host = host_kernel_rig.host
-EVENTS = "create,delete,modify,close_write,attrib,move,delete_self"
-
-
-class Watch:
-    def __init__(self, start, path, *flags, **options):
-        self.program = start(f"exec timeout 40 inotifywait -m -e {EVENTS} --format '%e %f' {path} 2>&1", *flags, **options)
-        self.heard = []
-        self.hears("Watches established.")
-
-    def hears(self, *events):
-        awaited = set(events)
-        while awaited:
-            line = self.program.read_line()
-            assert line, f"{awaited} are not among {self.heard}"
-            self.heard.append(line.strip())
-            awaited.discard(line.strip())
-
-
-STEPS = [("echo a >top.v", ["CREATE top.v", "MODIFY top.v", "CLOSE_WRITE,CLOSE top.v"]),
-         ("echo b >>old.v", ["MODIFY old.v", "CLOSE_WRITE,CLOSE old.v"]), ("chmod 755 old.v", ["ATTRIB old.v"]),
-         ("echo c >>old.v", ["MODIFY old.v"]), ("mv top.v chip.v", ["MOVED_FROM top.v", "MOVED_TO chip.v"]),
-         ("mkdir sim", ["CREATE,ISDIR sim"]), ("mv sim run", ["MOVED_FROM,ISDIR sim", "MOVED_TO,ISDIR run"]),
-         ("mv chip.v run", ["DELETE chip.v"]), ("ln -s old.v link", ["CREATE link"]), ("rm -r run", ["DELETE,ISDIR run"])]
 
 
 @pytest.mark.parametrize("author", ["a colleague", "a job"])
@@ -174,10 +152,3 @@ def test_a_user_who_has_been_shut_out_hears_no_colleague_through_another_users_w
     Login(host, ALICE).plain("chmod 755 top top/rtl; mkdir top/rtl/public"), alice.hears("CREATE,ISDIR public")
     heard = eve(f"os.read({'socket.recv_fds(ends[1], 1, 1)[1][0]' if is_hidden else 'watcher'}, 9999)")
     assert "public" in heard and "secret" not in heard
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
-@pytest.mark.parametrize("user", [0, ALICE])
-def test_a_watch_in_a_job_on_a_shared_host_is_refused_rather_than_silent(host, user):
-    errors = Login(host, user).run("timeout 20 inotifywait -e create .", status=1).errors
-    assert "cannot be watched" in errors and "Operation not supported" in errors

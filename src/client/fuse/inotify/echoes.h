@@ -28,30 +28,50 @@ struct MountParts {
   Handles& handles;
 };
 
-class Echoes {
+class EchoPlayer {
  public:
   struct Folder {
     Ino ino{};
     std::string path;  // as DentryTracker::path_of gives it
   };
+  // See mirrors.h. A Folder then needs no path.
+  virtual bool plays_on_mirrors() const = 0;
+  // These give ESTALE if the path no longer leads to the folder. They give EBUSY, and do nothing,
+  // if the name's file is in use here and would lose its name in /proc/PID/exe, or for getcwd.
+  virtual Status new_name(const Folder& folder, const std::string& name, bool is_folder,
+                          const std::string& former_name) = 0;
+  virtual Status removed_name(const Folder& folder, const std::string& name, bool is_folder) = 0;
+  virtual Status change(const Folder& folder, const std::string& name, Ino ino,
+                        SavedChange::Kind kind) = 0;
+  virtual Status change(Ino file, SavedChange::Kind kind) = 0;
+  // Ends the watches on an inode that has been removed. Those on a folder first hear that the
+  // `names` have gone, of which each says whether it was a folder's.
+  virtual Status end(Ino ino, bool is_folder, const std::map<std::string, bool>& names) = 0;
+  // Has the kernel drop what it wrongly remembers of a path.
+  virtual Status look_up(const std::string& path) = 0;
+
+ protected:
+  ~EchoPlayer() = default;
+};
+
+// Plays them on the real inodes.
+class Echoes final : public EchoPlayer {
+ public:
   // To remove this attribute is the echo of a change of mode, owner or times. The kernel itself
   // would refuse a `user.` one for a symlink, a FIFO or another's sticky folder.
   static constexpr char kAttribute[] = "system.echo";
 
   explicit Echoes(const MountParts& mount) : mount_(mount) {}
 
-  // These give ESTALE if the path no longer leads to the folder. They give EBUSY, and do nothing,
-  // if the name's file is in use here and would lose its name in /proc/PID/exe, or for getcwd.
+  bool plays_on_mirrors() const override { return false; }
   Status new_name(const Folder& folder, const std::string& name, bool is_folder,
-                  const std::string& former_name);
-  Status removed_name(const Folder& folder, const std::string& name, bool is_folder);
-  Status change(const Folder& folder, const std::string& name, Ino ino, SavedChange::Kind kind);
-  Status change(Ino file, SavedChange::Kind kind);
-  // Ends the watches on an inode that has been removed. Those on a folder first hear that the
-  // `names` have gone, of which each says whether it was a folder's.
-  Status end(Ino ino, bool is_folder, const std::map<std::string, bool>& names);
-  // Has the kernel drop what it wrongly remembers of a path.
-  Status look_up(const std::string& path);
+                  const std::string& former_name) override;
+  Status removed_name(const Folder& folder, const std::string& name, bool is_folder) override;
+  Status change(const Folder& folder, const std::string& name, Ino ino,
+                SavedChange::Kind kind) override;
+  Status change(Ino file, SavedChange::Kind kind) override;
+  Status end(Ino ino, bool is_folder, const std::map<std::string, bool>& names) override;
+  Status look_up(const std::string& path) override;
 
   // The rest is for the handlers of requests. What a look-up by the daemon is to find, if it
   // belongs to an echo. Its `ino` is 0 if the name is to be absent.

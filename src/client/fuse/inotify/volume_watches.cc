@@ -198,7 +198,7 @@ void VolumeWatches::pass_on_name(SavedChange change) {
                             : left != Ino::none && (change.was_folder || change.is_folder);
   if (folder && has_gone) {
     if (change.was_folder && !change.was_last_name) mount_.dentries.correct_now(left);
-    std::ignore = echo_in(change.folder, [&](const Echoes::Folder& at) {
+    std::ignore = echo_in(change.folder, [&](const EchoPlayer::Folder& at) {
       return mount_.echoes.removed_name(at, change.name, change.was_folder);
     });
   }
@@ -212,7 +212,7 @@ void VolumeWatches::announce_name(const SavedChange& change) {
     if (change.is_folder) mount_.dentries.correct_now(change.ino);
     const bool was_first = std::exchange(is_first, false);
     const std::string former_name = was_first ? change.former_name : "";
-    return echo_in(change.folder, [&](const Echoes::Folder& at) {
+    return echo_in(change.folder, [&](const EchoPlayer::Folder& at) {
       Status named = mount_.echoes.new_name(at, change.name, change.is_folder, former_name);
       if (!is_busy(named) || !was_first) return named;
       // Most watchers look at a name whatever they hear of it.
@@ -238,7 +238,9 @@ void VolumeWatches::pass_on_change(const SavedChange& change, bool is_owed) {
   Watch* const watch = find(change.ino);
   if (!watch) return;
   for (const Kind kind : take(change, *watch, watch->own, is_owed)) {
-    if (!is_told) tell(watch->own.is_folder ? Place{change.ino, "."} : Place{}, change, kind);
+    // The watchers of a real inode hear what those of its folder have been told.
+    if (!is_told || mount_.echoes.plays_on_mirrors())
+      tell(watch->own.is_folder ? Place{change.ino, "."} : Place{}, change, kind);
   }
 }
 
@@ -255,7 +257,7 @@ bool VolumeWatches::tell(const Place& place, const SavedChange& change, Kind kin
     if (Inode now; mount_.handles.open_inode(ino) && mount_.share.cache().find_inode(ino, now) &&
                    now.is_file() && now.content_version < content)
       std::ignore = mount_.share.inode(ino, true);
-    const auto by_name = [&](const Echoes::Folder& at) {
+    const auto by_name = [&](const EchoPlayer::Folder& at) {
       return mount_.echoes.change(at, place.name, ino, kind);
     };
     Status told =
@@ -307,7 +309,8 @@ void VolumeWatches::retry_postponed() {
 }
 
 Status VolumeWatches::echo_in(Ino folder,
-                              const std::function<Status(const Echoes::Folder&)>& echo) {
+                              const std::function<Status(const EchoPlayer::Folder&)>& echo) {
+  if (mount_.echoes.plays_on_mirrors()) return echo({folder});
   std::optional<std::string> unkept;
   std::optional<std::string>& path = watches_.contains(folder) ? watches_.at(folder).path : unkept;
   if (Status told = path ? echo({folder, *path}) : Error{ESTALE};

@@ -15,7 +15,7 @@
 namespace ahead::client::mount {
 
 struct WatchedMount : MountParts {
-  Echoes& echoes;
+  EchoPlayer& echoes;
 };
 
 class VolumeWatches {
@@ -59,7 +59,7 @@ class VolumeWatches {
   void end(Watch& watch);
   void attempt(const Place& place, Kind kind, bool is_folder, std::function<Status()> echo);
   void retry_postponed();
-  Status echo_in(Ino folder, const std::function<Status(const Echoes::Folder&)>& echo);
+  Status echo_in(Ino folder, const std::function<Status(const EchoPlayer::Folder&)>& echo);
 
   void check_some();
   bool has_ended(const Watch& watch, const std::set<Ino>& gone) const;

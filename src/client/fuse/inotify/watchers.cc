@@ -27,7 +27,13 @@ bool Watchers::can_tell() const {
 }
 
 void Watchers::begin() {
-  if (!can_tell()) return;
+  if (can_tell()) start(geteuid());
+}
+
+void Watchers::start(uid_t user) {
+  const std::lock_guard starting(starting_);
+  if (const MutexLock lock(mutex_); has_ended_ || thread_.joinable()) return;
+  user_ = user;
   latest_look_ = Clock::now() + kLeastIdleRest;
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   mount_.share.client().hear_of_changes(std::bind_front(&Watchers::hear, this));
@@ -35,6 +41,7 @@ void Watchers::begin() {
 
 // The volumes' threads may be waiting for the client's, and that for our lock.
 void Watchers::end() {
+  const std::lock_guard starting(starting_);
   thread_ = {};
   MutexLock lock(mutex_);
   has_ended_ = true;
@@ -59,11 +66,27 @@ Status Watchers::note_watch(const Inode& inode, const Place& place) {
     return Error{
         ENOMEM};  // for any other, the kernel would drop the name and what is mounted on it
   }
-  if (!can_tell()) return {};
+  if (can_tell()) std::ignore = add(inode, place);  // it is tried again once it is found in /proc
+  return {};
+}
+
+Status Watchers::note_mirror(const Inode& inode, uid_t user) {
+  if (!mount_.echoes.plays_on_mirrors() || mount_.share.client().is_read_only())
+    return Error{EOPNOTSUPP};
+  try {
+    start(user);
+  } catch (const std::system_error&) {
+    return Error{ENOMEM};
+  }
+  return add(inode, {});
+}
+
+Status Watchers::add(const Inode& inode, const Place& place) {
   Result<Watch> watch = VolumeWatches::prepare(mount_, inode, place);
+  AHEAD_TRY(watch);
   const MutexLock lock(mutex_);
-  VolumeWatches* const volume = watch ? watches_for(inode.ino) : nullptr;
-  if (!volume) return {};  // it is tried again once it has been found in /proc
+  VolumeWatches* const volume = watches_for(inode.ino);
+  if (!volume) return Error{ENOMEM};
   known_[inode.ino] = Clock::now();
   volume->add(std::move(*watch));
   return {};
@@ -71,7 +94,9 @@ Status Watchers::note_watch(const Inode& inode, const Place& place) {
 
 void Watchers::hear(const std::vector<SavedChange>& changes) {
   const MutexLock lock(mutex_);
-  for (const SavedChange& change : changes) {
+  const bool has_mirrors = mount_.echoes.plays_on_mirrors();
+  for (SavedChange change : changes) {
+    change.is_by_mount &= !has_mirrors;
     const bool is_gap = change.kind == Kind::gap;
     for (auto& [id, volume] : volumes_) {
       if (is_gap || id == volume_of(change.folder) || id == volume_of(change.ino))
@@ -79,7 +104,8 @@ void Watchers::hear(const std::vector<SavedChange>& changes) {
     }
     const bool may_be_watched = is_gap || (!change.is_by_mount && !known_.contains(change.folder) &&
                                            mount_.dentries.knows(change.folder));
-    if (!may_be_watched || unclaimed_.size() > kMaxNewsForWatchers) continue;
+    // Every mirror has had a look-up.
+    if (has_mirrors || !may_be_watched || unclaimed_.size() > kMaxNewsForWatchers) continue;
     const bool is_full = unclaimed_.size() == kMaxNewsForWatchers;
     unclaimed_.push_back(is_full ? SavedChange{.kind = Kind::gap} : change);
     if (unclaimed_.size() == 1) has_unclaimed_.notify_one();
@@ -105,8 +131,8 @@ void Watchers::look_for_watches(const std::stop_token& stop) {
     return std::ssize(unclaimed_);
   }();
   std::map<Ino, std::vector<SavedChange>> found;
-  for (const Ino ino : watched_inodes(mount_.self_access.device(), geteuid(),
-                                      [&] { return !stop.stop_requested(); })) {
+  for (const Ino ino :
+       watched_inodes(mount_.self_access.device(), user_, [&] { return !stop.stop_requested(); })) {
     if (ino != kByInodeIno) found.try_emplace(ino);
   }
   const std::chrono::nanoseconds cost = processor_time() - before;
@@ -122,6 +148,7 @@ void Watchers::look_for_watches(const std::stop_token& stop) {
   // The look may have passed the watchers of later news too early.
   unclaimed_.erase(unclaimed_.begin(), unclaimed_.begin() + earlier_news);
   for (auto& [ino, missed] : found) {
+    if (mount_.echoes.plays_on_mirrors()) break;
     if (has_gap) missed.push_back({.kind = Kind::gap});
     known_.try_emplace(ino);
     if (VolumeWatches* const volume = watches_for(ino)) volume->adopt(ino, std::move(missed));

@@ -8,8 +8,8 @@
 // The kernel does not say what is watched. Most watches show in the look-up of their path. One on
 // "." or on the mount's root makes no request, and is found in /proc/PID/fdinfo.
 //
-// A shared host makes no echoes. Its users have one node for a folder, so an echo would also reach
-// one who may not list it, and there is no sure way to learn that such a user has a watch.
+// On a shared host, echoes are played only on mirrors (mirrors.h), and a user's thread starts with
+// their first.
 #pragma once
 
 #include "base/mutex.h"
@@ -29,8 +29,12 @@ class Watchers {
   bool can_tell() const;
   // From any thread, before the look-up of a watch's last name is answered. An error refuses it.
   Status note_watch(const Inode& inode, const Place& place);
+  // Likewise for a mirror's, on a shared host. `user` is the uid there.
+  Status note_mirror(const Inode& inode, uid_t user);
 
  private:
+  void start(uid_t user);
+  Status add(const Inode& inode, const Place& place);
   void hear(const std::vector<SavedChange>& changes);
   void run(const std::stop_token& stop);
   void look_for_watches(const std::stop_token& stop);
@@ -39,6 +43,8 @@ class Watchers {
 
   const WatchedMount mount_;
   std::atomic_flag has_refused_;
+  std::mutex starting_;  // for the start and end of thread_
+  uid_t user_ = 0;
 
   Mutex mutex_;
   std::condition_variable_any has_unclaimed_;

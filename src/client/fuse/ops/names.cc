@@ -107,6 +107,17 @@ Status look_up_at_once(Request& request, std::string_view name) {
   return {};
 }
 
+Status reply_mirror(Request& request, const Result<Inode>& inode) {
+  MountState& mount = request.mount;
+  AHEAD_TRY(inode);
+  AHEAD_TRY(judge_access(mount, *inode, R_OK));
+  AHEAD_TRY(mount.watchers.note_mirror(*inode, mount.local_uid));
+  AHEAD_TRY(mount.host->revoked_users().admit_listener(request, inode->mode));
+  const fuse_entry_param entry = mount.common->mirrors.entry_for(mount.parts, *inode);
+  if (!request.reply(fuse_reply_entry, &entry)) mount.common->mirrors.forget(entry.ino, 1);
+  return {};
+}
+
 Status look_up_by_number(Request& request, const char* name) {
   if (strcmp(name, kWasNamingRefused) == 0)
     return Error{std::exchange(request.walk().was_naming_refused, false) ? kNamingWasRefused
@@ -115,7 +126,9 @@ Status look_up_by_number(Request& request, const char* name) {
     return Error{EOPNOTSUPP};
   if (request.is_self_access() && std::string_view(name).starts_with(SelfAccess::kAtOnce))
     return look_up_at_once(request, name);
-  if (const char* dash = strrchr(name, '-'); dash && request.is_self_access()) name = dash + 1;
+  const bool is_mirror = std::string_view(name).starts_with(kMirrorPrefix);
+  if (const char* dash = strrchr(name, '-'); dash && (is_mirror || request.is_self_access()))
+    name = dash + 1;
   uint64_t number = 0;
   if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
   // Others' look-ups in this folder can have to wait for this one.
@@ -126,7 +139,7 @@ Status look_up_by_number(Request& request, const char* name) {
                                                        : request.walk().look_up(Ino{number});
   // One that is gone gives ESTALE, since the servers say the same of one that is out of reach.
   if (inode && is_removed_and_closed(request, *inode)) return Error{ENOENT};
-  return reply_found(request, kByInodeNode, name, inode);
+  return is_mirror ? reply_mirror(request, inode) : reply_found(request, kByInodeNode, name, inode);
 }
 
 Status look_up(Request& request, fuse_ino_t folder, const char* name) {
@@ -155,6 +168,7 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
 
 void forget(fuse_req_t request, fuse_ino_t number, uint64_t times) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  if (Mirrors::is_mirror(number)) mount.common->mirrors.forget(number, times);
   if (SyncBarriers::is_barrier(number)) return fuse_reply_none(request);
   if (const Node node = node_at(number); node.alias == 0) {
     mount.kernel_files.forget(node.ino, times);

@@ -107,7 +107,8 @@ ssize_t read_request(int device, void* buffer, size_t size, void* state) {
   auto* header = static_cast<fuse_in_header*>(buffer);
   const auto is_about_hidden_file = [&](size_t length) {
     const std::span request(static_cast<const char*>(buffer), length);
-    return answer_for_writer_file(device, request) || mount.sync_barriers.intercept(request);
+    return answer_for_writer_file(device, request) || mount.common->mirrors.intercept(request) ||
+           mount.sync_barriers.intercept(request);
   };
   ssize_t length = 0;
   do {
@@ -188,6 +189,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
                                             std::function<void()> on_unmount, SharedHost* host) {
   const std::string& path = config.mount;
   const std::string& source = config.folder;  // by which jobs find the daemon in mountinfo
+  MountTraits::does_kernel_check = host && !MountTraits::is_exported;
   std::unique_ptr<Mount> mount(new Mount(client, config));
   mount->replay_.emplace(client, config.folder);
   mount->state_.handles.spool().begin(config.folder, client.user().uid);
@@ -201,6 +203,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   AHEAD_TRY(mount->state_.self_access.begin(path));
   mount->state_.sync_barriers.begin(fuse_session_fd(session), path,
                                     config.syncfs_may_miss_writes || config.read_only);
+  mount->state_.common->mirrors.begin(fuse_session_fd(session));
   client.held_locks().begin(mount->state_.self_access.device());
   if (host) AHEAD_TRY(host->serve(mount->state_, path));
   const fuse_custom_io transport = {.writev = write_reply, .read = read_request};
@@ -254,7 +257,7 @@ Mount::~Mount() {
   ending = {}, giving_up = {};
   state_.sync_barriers.end();
   for (MountState* user : state_.all_users()) user->self_access.end();
-  state_.watchers.end();
+  for (MountState* user : state_.all_users()) user->watchers.end();
   refresher_ = {};
   if (state_.host) state_.host->roll().end();
   if (state_.host) state_.host->revoked_users().end();

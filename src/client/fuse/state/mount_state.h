@@ -15,6 +15,7 @@
 #include "client/fuse/inode/handles.h"
 #include "client/fuse/inode/kept_attributes.h"
 #include "client/fuse/inode/open_names.h"
+#include "client/fuse/inotify/mirrors.h"
 #include "client/fuse/inotify/watchers.h"
 #include "client/fuse/kernel/traits.h"
 #include "client/fuse/lookup/unlinks.h"
@@ -69,6 +70,7 @@ struct MountState {
     KernelFiles kernel_files;
     PendingSizes pending_sizes;
     Unlinks unlinks;
+    Mirrors mirrors;
     const std::shared_ptr<UntoldLosses> untold_losses = std::make_shared<UntoldLosses>();
   };
 
@@ -95,8 +97,11 @@ struct MountState {
   SharedHost* host = nullptr;
   uid_t local_uid = 0;                        // on a shared host
   const OwnRevocation* revocation = nullptr;  // likewise
-  Echoes echoes{{share, self_access, dentries, handles}};
-  Watchers watchers{{{share, self_access, dentries, handles}, echoes}};
+  const MountParts parts{share, self_access, dentries, handles};
+  Echoes echoes{parts};
+  MirrorEchoes mirror_echoes{parts, common->mirrors};
+  Watchers watchers{
+      {parts, MountTraits::does_kernel_check ? static_cast<EchoPlayer&>(mirror_echoes) : echoes}};
   FolderLocks folder_locks;  // only the first user's are used; last, since its threads use the rest
 };
 

@@ -267,7 +267,6 @@ Status SharedHost::serve(MountState& own, const std::string& path) {
   mount_path_ = path;
   own.host = this;
   own.revocation = roots_revocation_.get();
-  MountTraits::does_kernel_check = !MountTraits::is_exported;
   arrived_ = {&own};
   asio::post(io_, [this] { keep_following_renewals(); });
   if (MountTraits::is_exported)

@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
-#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <cstring>
@@ -13,6 +12,7 @@
 
 #include "base/log.h"
 #include "client/fuse/kernel/nodes.h"
+#include "client/fuse/kernel/raw_replies.h"
 #include "client/fuse/writeback/sync_helper.h"
 
 namespace ahead::client::mount {
@@ -24,10 +24,6 @@ using namespace std::chrono_literals;
 constexpr auto kNewBarrierEvery = 100ms;
 constexpr size_t kMostBarriers = 8;
 constexpr uint64_t kForEver = INT32_MAX;  // in seconds
-
-std::string_view bytes_of(const auto& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof value};
-}
 
 fuse_attr attributes_of(uint64_t node) {
   return {.ino = node, .size = kBarrierFileBytes, .mode = S_IFREG | 0600, .nlink = 1};
@@ -226,10 +222,7 @@ void SyncBarriers::answer(const fuse_in_header& header, const char* arguments) {
 }
 
 void SyncBarriers::reply(uint64_t request, int error, std::string_view bytes) const {
-  fuse_out_header header{static_cast<uint32_t>(sizeof header + bytes.size()), -error, request};
-  const iovec pieces[] = {{&header, sizeof header},
-                          {const_cast<char*>(bytes.data()), bytes.size()}};
-  std::ignore = writev(device_, pieces, 2);  // it fails only if nobody waits any more
+  write_raw_reply(device_, request, error, bytes);
 }
 
 void SyncBarriers::reply_to_write(uint64_t request, int error) const {

@@ -392,8 +392,17 @@ bool would_watch_stay_silent(Path& probe) {
 long refuse_watch() {
   static std::atomic<bool> has_told;
   if (!has_told.exchange(true))
-    complain("on a shared host or a read-only mount, the share cannot be watched in a job");
+    complain(
+        "the share cannot be watched in a job on a read-only mount, nor by fanotify on a shared "
+        "host");
   return -EOPNOTSUPP;
+}
+
+void set_path_of_mirror(Path& path, Ino ino) {
+  path.assign(job().settings.mount.text());
+  for (const char* part : {"/", kByInodeFolder, "/", kMirrorPrefix}) path.append(part);
+  path.append(Decimal(job().settings.user.uid)), path.append("-");
+  path.append(Decimal(static_cast<uint64_t>(ino)));
 }
 
 // A watch on the share is the mount's, which hears of the job's changes once they are saved. A
@@ -425,7 +434,10 @@ long sys_watch(const SyscallArgs& call) {
   SyscallArgs on_mount = call;
   on_mount.arguments[is_inotify ? 1 : 4] = as_word(path.c_str());
   const MayWaitOnMount waiting;
-  return would_watch_stay_silent(target.buffers[1]) ? refuse_watch() : call_on_files(on_mount);
+  if (!would_watch_stay_silent(target.buffers[1])) return call_on_files(on_mount);
+  set_path_of_mirror(path, target.inode.ino);
+  const long watch = is_inotify ? call_on_files(on_mount) : -EOPNOTSUPP;
+  return watch == -EOPNOTSUPP ? refuse_watch() : watch;
 }
 
 long sys_statfs(const SyscallArgs& call) {
