@@ -88,7 +88,8 @@ def mount_calls(lab: Lab, options: Namespace) -> Iterator[Figure]:
             turns = [(cost(call, office.mount), cost(call, peer)) for _ in range(options.runs)]
             ours, theirs = (statistics.median(costs) for costs in zip(*turns))
             yield Figure(f"A warm {call}", ours, "µs", "", True)
-            yield Figure(f"A warm {call}, over {peer.name}", ours / theirs, "times", str(bar or ""), ours <= (bar or ours) * theirs)
+            ratio = ours / theirs
+            yield Figure(f"A warm {call}, over {peer.name}", ratio, "times", str(bar or ""), ratio <= (bar or ratio))
 
 
 @benchmark

@@ -76,8 +76,8 @@ class Leases {
     WalkOrder order;
     size_t rounds = 0;  // of asking
     Time last_round = 0;
-    std::vector<Ino> ahead;  // some of the folders that were then asked for before any use
-    Time last_progress = 0;  // when one of those was last used
+    std::vector<Ino> ahead;    // some of the folders that were then asked for before any use
+    Time last_progress = 0;    // when one of those was last used
     Ino top{};                 // the highest folder whose tree has been asked for after a miss
     Ino milestone{}, front{};  // the first and last folder of the last round, if more may follow
     absl::flat_hash_set<Ino> left_behind;  // given back by make_room()

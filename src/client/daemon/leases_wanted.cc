@@ -206,7 +206,8 @@ std::function<bool(Ino)> Leases::was_used_lately(Time now) const {
 // A program that has been given leases ahead misses nothing. So the next round is asked for once it
 // has come to the first folder of the last.
 void Leases::follow_walk(Time now) {
-  for (const Ino folder : walk_.ahead) walk_.last_progress = std::max(walk_.last_progress, stamp_of(folder));
+  for (const Ino folder : walk_.ahead)
+    walk_.last_progress = std::max(walk_.last_progress, stamp_of(folder));
   if (walk_.milestone == Ino::none) return;
   if (stamp_of(walk_.milestone) < walk_.last_round) {
     if (now - uses_->last_use > patience_in(walk_.milestone) || now - walk_.last_round > kRenewFor)

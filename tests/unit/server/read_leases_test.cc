@@ -179,7 +179,8 @@ TEST_F(ReadLeaseTest, APrivateFileThatIsAskedForIsLeasedAndRecalled) {
 }
 
 TEST_F(ReadLeaseTest, AFileWithTwoNamesIsRecalledUnderBothAndEvenFromWhoeverRemovesTheOther) {
-  EXPECT_TRUE(goes_through({Mutation{.verb = Verb::link, .ino = file, .folder = top, .name = "l"}}));
+  EXPECT_TRUE(
+      goes_through({Mutation{.verb = Verb::link, .ino = file, .folder = top, .name = "l"}}));
   wait(1h);
   FetchVersions question{{{top, Cover::files}}};
   EXPECT_TRUE(fetch(ann, question).versions.at(0).files.empty());

@@ -31,8 +31,8 @@ class Mirrors {
  private:
   friend class MirrorEchoes;
 
-  // Above the barriers' numbers, and below those of writer_file.h. A phantom, which an echo finds within a
-  // mirror, has one too.
+  // Above the barriers' numbers, and below those of writer_file.h. A phantom, which an echo finds
+  // within a mirror, has one too.
   static constexpr int kNumberBits = 60;
   static constexpr uint64_t kFirstNode = uint64_t{0b1101} << kNumberBits;
   static constexpr uint64_t kFolderBit = 1;
