@@ -36,6 +36,7 @@ struct CopiedOutput {
   uint64_t lost_bits;  // of those streams, and of any in step whose backlog has been lost
 
   uint64_t batches_in_step;  // with standard output that went through no copier
+  Position last_in_step;
 
   FileId terminal;
   uint64_t terminal_device;

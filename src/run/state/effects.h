@@ -107,6 +107,7 @@ struct Antecedents {
   Position told = 0;
   // An effect that is more than a check, or a change to the share that has no checkpoint. Neither
   // can be backdated, so looks at local disk are checked until it is confirmed (run/state/looks.h).
+  // Standard output to a pipe or terminal is only `told`.
   Position undated = 0;
   // A write to the share that has no checkpoint, as a simulator of 20 GB makes them. Reads of files
   // that are open already are not checked for it, which would take a fork for each. Close-to-open

@@ -97,7 +97,6 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   child.horizon = child.horizon_at_birth = actor.horizon;
   child.antecedents = actor.antecedents;
   child.anchor = actor.anchor;
-  actor.streamed_since_fork = 0;
   child.hear_from(actor);
   child.reaps_automatically = parent.reaps_automatically;
   child.ignores_stops = parent.ignores_stops;

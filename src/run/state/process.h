@@ -336,10 +336,9 @@ struct Process {
   }
   Time changed = 0;
   mutable Time heard = 0;
-  Position last_irreversible = 0;    // its last change to the share, or effect on the outside
-  Position effect_group = 0;         // the first effect of its latest group
-  uint64_t group_stream_bytes = 0;   // how much that group writes to pipes, sockets and terminals
-  uint64_t streamed_since_fork = 0;  // tells `cat`, whose output is bulk, from make
+  Position last_irreversible = 0;   // its last change to the share, or effect on the outside
+  Position effect_group = 0;        // the first effect of its latest group
+  uint64_t group_stream_bytes = 0;  // how much that group writes to pipes, sockets and terminals
   // About how long it has spent on checkpoints for local effects since it last guessed or changed
   // anything on the share, and when that was.
   struct {

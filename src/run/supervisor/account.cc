@@ -38,6 +38,7 @@ Json stats(const Account& account) {
   for (const auto& [reason, wait] : account.waits) waits[reason] = seconds(wait.total);
   return {{"seconds", seconds(account.end - account.start)},
           {"seconds_saving", seconds(account.end - account.command_end)},
+          {"supervisor_seconds", seconds(account.supervisor_time)},
           {"guesses", account.guesses},
           {"wrong_guesses", account.wrong_guesses},
           {"checkpoints", account.checkpoints},
@@ -79,6 +80,8 @@ Json trace(const Account& account) {
   for (const Account::Flight& flight : account.flights) {
     add(flight.passed ? "batch" : "failed batch", flight.sent, flight.answered,
         {{"steps", flight.steps}, {"bytes", flight.bytes}});
+    add("preparing a batch", flight.begun, flight.sent, Json::object());
+    if (flight.confirmed) add("outside effects", flight.answered, flight.confirmed, Json::object());
   }
   for (const Account::Rollback& rollback : account.rollbacks) {
     Json details{{"processes", rollback.processes}};
@@ -211,8 +214,14 @@ void Account::add(const Flight& flight) {
   flights.push_back(flight);
 }
 
+void Account::note_confirmed(const Flight& flight, Time now) {
+  const auto kept = std::ranges::lower_bound(flights, flight.answered, {}, &Flight::answered);
+  if (kept != flights.end() && kept->sent == flight.sent) kept->confirmed = now;
+}
+
 void Account::read_counters() {
   end = read_clock();
+  supervisor_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
   barriers = job().journal.turns();
   batches_with_output = job().copied.batches_in_step;
   checkpoints = job().statistics.checkpoints;
@@ -228,6 +237,7 @@ Account Account::since(const Account& earlier) const {
   Account part = *this;
   part.is_part = true;
   part.start = earlier.end;
+  part.supervisor_time -= earlier.supervisor_time;
   for (const auto count :
        {&Account::guesses, &Account::wrong_guesses, &Account::checkpoints,
         &Account::checkpoint_forks, &Account::processes, &Account::processes_rolled_back,

@@ -29,7 +29,9 @@ struct Account {
     std::vector<Cause> causes;
   };
   struct Flight {
+    Time begun = 0;  // when the supervisor began to put it together
     Time sent = 0, answered = 0;
+    Time confirmed = 0;  // once those of its outside effects that could fail had been made
     size_t steps = 0, bytes = 0;
     bool passed = false;
   };
@@ -42,6 +44,7 @@ struct Account {
   // These keep the last few, so that a long job's account stays small.
   void add(Rollback rollback);
   void add(const Flight& flight);
+  void note_confirmed(const Flight& flight, Time now);
   // Takes in what the job's processes have counted.
   void read_counters();
   // What has been added since that one.
@@ -52,6 +55,7 @@ struct Account {
 
   Time start = 0, end = 0;
   Time command_end = 0;  // from here on it only waited for the server
+  Time supervisor_time = 0;  // on a processor
   uint64_t guesses = 0;
   uint64_t wrong_guesses = 0;
   uint64_t checkpoints = 0;

@@ -1,5 +1,6 @@
 // A search for one order of all calls. Each process's calls keep their order, as do the
-// colleague's, and a call comes after whatever the colleague had saved before it began.
+// colleague's, and a call comes after whatever the colleague had saved before it began. One that
+// looks up a name also comes after what she had saved before the last line ahead of it was shown.
 #include "sim/job/explanation.h"
 
 #include <algorithm>
@@ -76,18 +77,21 @@ class Search {
 
   // The tracks whose next call may come now, the likeliest first.
   std::vector<Track*> candidates(const WaitingRun& run) {
-    Time limit = INT64_MAX;
+    Time limit = INT64_MAX, next_saved = INT64_MAX;
     std::vector<Track*> found;
     for (Track& track : tracks_) {
       const bool is_colleague = track.life == kColleague;
       if (!track.next() || !(is_colleague || run.is_born(track.life))) continue;
       const Time end = track.next()->end;
-      if (is_colleague) limit = std::min(limit, end);
+      if (is_colleague) limit = std::min(limit, next_saved = end);
       if (tactic_.in_real_time && end < limit - tactic_.slack) limit = end + tactic_.slack;
       found.push_back(&track);
     }
     std::erase_if(found, [&](const Track* track) {
-      return track->life != kColleague && track->next()->start > limit;
+      const Call& call = *track->next();
+      const bool has_name = !call.name.empty() && call.kind != Call::Kind::walk;
+      return track->life != kColleague &&
+             (call.start > limit || (has_name && call.not_before > next_saved));
     });
     std::ranges::stable_sort(found, {}, [&](const Track* track) {
       const Call& call = *track->next();

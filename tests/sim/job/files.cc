@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/close_range.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/statfs.h>
 #include <sys/uio.h>
@@ -119,6 +120,12 @@ DescriptorTable& Files::table() {
 }
 
 void Files::watch(int host_fd, std::function<bool()> ready) { watchers_[host_fd] = ready; }
+
+void Files::set_unread(int host_fd, int bytes) {
+  struct stat pipe {};
+  ::fstat(host_fd, &pipe);
+  facts_of(pipe.st_dev, pipe.st_ino).unread = bytes;
+}
 
 void Files::announce_change() {
   std::vector<pollfd> sources;
@@ -277,6 +284,12 @@ long Files::call(long number, Arguments arguments) {
       return adopt_pair(number, arguments, 3, b & O_CLOEXEC);
     case SYS_fcntl:
       return control(arguments);
+    case SYS_ioctl:
+      if (struct stat pipe; b == FIONREAD && ::fstat(table().host_fd(a), &pipe) == 0) {
+        if (const auto unread = facts_of(pipe.st_dev, pipe.st_ino).unread)
+          return *pointer<int>(c) = *unread, 0;
+      }
+      break;
     case SYS_dup:
       return control({a, F_DUPFD});
     case SYS_dup2:

@@ -78,6 +78,8 @@ class Files {
   void announce_change();
   // From now on this file has no room beyond its first bytes.
   void limit_size(std::string_view path, uint64_t bytes);
+  // FIONREAD gives this much for that pipe, whatever it holds.
+  void set_unread(int host_fd, int bytes);
 
  private:
   // What the simulation says of a real inode, since the real values differ from run to run.
@@ -85,6 +87,7 @@ class Files {
     uint64_t number = 0;
     Time modified = 0;
     std::optional<uint64_t> size_limit;
+    std::optional<int> unread;
   };
 
   DescriptorTable& table();

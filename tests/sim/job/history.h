@@ -12,31 +12,32 @@ namespace ahead::sim {
 
 struct Call {
   enum class Kind : uint8_t {
-    open,           // name, argument: its flags
-    dup,            // fd
-    close,          // fd
-    read,           // fd, argument: how much; bytes
-    write,          // fd, bytes
-    seek,           // fd, argument: where to, or -1 to ask
-    truncate,       // fd
-    size,           // fd
-    lock,           // fd
-    look_up,        // name
-    list,           // name: the folder; bytes: the names in order, each with a space after it
-    unlink,         // name
-    rename,         // name, to_name
-    pipe,           // fd, argument: the end for writing
-    fork,           // argument: the child's Life
-    wait,           // argument: the status; with WNOHANG it may give 0
-    exit,           // argument: the status
-    print,          // bytes
-    make_folder,    // name
-    remove_folder,  // name
-    signal,         // argument: the Life that it is for
-    take_signal,    // without waiting
-    send,           // bytes, into the pipe that breaks
-    walk,           // name: the subfolder of the next call's name, or with `argument`, its to_name
-    folder_time,    // of kIncludeFolder; argument: the result of then looking up that time's flag
+    open,            // name, argument: its flags
+    dup,             // fd
+    close,           // fd
+    read,            // fd, argument: how much; bytes
+    write,           // fd, bytes
+    seek,            // fd, argument: where to, or -1 to ask
+    truncate,        // fd
+    size,            // fd
+    lock,            // fd
+    look_up,         // name
+    list,            // name: the folder; bytes: the names in order, each with a space after it
+    unlink,          // name
+    rename,          // name, to_name
+    pipe,            // fd, argument: the end for writing
+    fork,            // argument: the child's Life
+    wait,            // argument: the status; with WNOHANG it may give 0
+    exit,            // argument: the status
+    print,           // bytes
+    make_folder,     // name
+    remove_folder,   // name
+    signal,          // argument: the Life that it is for
+    take_signal,     // without waiting
+    send,            // bytes, into the pipe that breaks
+    walk,            // name: the subfolder of the next call's name, or with `argument`, its to_name
+    folder_time,     // of kIncludeFolder; argument: the result of then looking up that time's flag
+    look_at_beacon,  // argument: its number
     // By a colleague, each at one moment.
     replace,  // name, bytes
     append,   // name, bytes
@@ -51,8 +52,10 @@ struct Call {
   long argument = 0;
   std::string bytes;
   long result = 0;
-  Ino ino{};                  // on the share, that was opened or that the colleague wrote
-  Time start = 0, end = 0;    // in History::tick()s
+  Ino ino{};                // on the share, that was opened or that the colleague wrote
+  Time start = 0, end = 0;  // in History::tick()s
+  // When the last line before it, of its process or an ancestor, was shown. survivors() sets it.
+  Time not_before = 0;
   uint64_t likely_place = 0;  // twice a position in the journal; it only guides the search
   size_t lands_at = std::string::npos;  // where a write's bytes are, if anybody saw that
   int previous = -1;
@@ -80,6 +83,8 @@ struct History {
   std::map<Life, int> last_calls;
   std::vector<Call> colleague;
   std::vector<std::string> lines;  // of the job's output
+  std::map<std::string, Time> shown_at;
+  std::vector<Time> beacons;  // when each was made
   std::map<std::string, std::vector<std::string>> merged;
   // The writes that were encoded without their bytes, until the daemon gets their batch.
   std::deque<std::pair<Ino, std::string>> left_out;

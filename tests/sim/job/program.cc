@@ -60,7 +60,8 @@ class Script {
     expect(!history().has_bystanders, "the bystanders' birth was undone");
     const uint64_t blocked = bit_of(SIGUSR1);
     invoke(SYS_rt_sigprocmask, SIG_BLOCK, &blocked, nullptr, sizeof blocked);
-    if (percent(50)) {
+    // Their own lines may be wrong guesses.
+    if (!workload().full_output && percent(50)) {
       const long pid = fork();
       bystander_ = pid == 0;
       history().has_bystanders |= pid >= 0;
@@ -102,6 +103,8 @@ class Script {
       visit_an_appended_file(place == Place::local_disk ? kLocalNames[0] : kPrivateNames[0]);
     }
     if (workload().warnings && !bystander_ && percent(40)) look_at_the_include_folder();
+    if (workload().full_output && percent(30)) print();
+    if (workload().full_output && percent(30)) look_at_next_beacon();
     if (!bystander_ && percent(25)) meet_the_outside();
     const uint64_t choice = below(100);
     if (choice < 12) return open(name_in(some_place()));
@@ -272,6 +275,14 @@ class Script {
   void look_up(const char* name) {
     const long result = invoke(SYS_access, PathFor(name).text, F_OK);
     note({.kind = Kind::look_up, .name = name, .result = result});
+  }
+
+  void look_at_next_beacon() {
+    const long number = std::ssize(history().beacons);
+    PathFor path("");
+    beacon(number).copy(path.text, sizeof path.text - 1);
+    const long result = invoke(SYS_access, path.text, F_OK);
+    note({.kind = Kind::look_at_beacon, .argument = number, .result = result});
   }
 
   void look_at_the_include_folder() {

@@ -87,7 +87,8 @@ bool WaitingRun::make(Life life, const Call& given, size_t line) {
       return signal(call);
     case Kind::take_signal:
       return call.result == (std::exchange(process.has_signal, false) ? SIGUSR1 : -EAGAIN);
-    case Kind::send:  // the witness checks it
+    case Kind::send:  // the witness checks these
+    case Kind::look_at_beacon:
       return true;
     default:
       return false;
@@ -113,8 +114,9 @@ bool WaitingRun::make_as_colleague(const Call& call) {
 }
 
 bool WaitingRun::is_private(Life life, const Call& call) const {
-  constexpr Kind kAlways[] = {Kind::list, Kind::dup,  Kind::look_up, Kind::size, Kind::print,
-                              Kind::pipe, Kind::fork, Kind::wait,    Kind::send, Kind::folder_time};
+  constexpr Kind kAlways[] = {Kind::list,  Kind::dup,         Kind::look_up,       Kind::size,
+                              Kind::print, Kind::pipe,        Kind::fork,          Kind::wait,
+                              Kind::send,  Kind::folder_time, Kind::look_at_beacon};
   if (call.result < 0 || std::ranges::count(kAlways, call.kind)) return true;
   if (call.kind == Kind::open) return is_on_share(call.name) && files_.contains(Id(call.ino));
   if (call.kind != Kind::read && call.kind != Kind::seek && call.kind != Kind::close) return false;

@@ -25,6 +25,7 @@ Witness::Witness(Files& files, const Daemon& daemon) : files_(files), daemon_(da
   std::filesystem::create_directory(host_path("/local"));
   put_file(kFullOnDisk, "");
   files_.limit_size(kFullOnDisk, kRoom);
+  if (workload().full_output) make_beacon();
   if (!workload().broken_pipe) return;
   after(delay_of(20 * kMillisecond), [this] {
     trace("the inherited pipe's reader goes away");
@@ -33,6 +34,25 @@ Witness::Witness(Files& files, const Daemon& daemon) : files_(files), daemon_(da
     breaking_pipe_ = Fd();
     files_.announce_change();
   });
+}
+
+// There are only so many, or a process that looks for the next could be rolled back for ever.
+void Witness::make_beacon() {
+  constexpr size_t kBeacons = 12;
+  std::vector<Time>& beacons = history().beacons;
+  put_file(beacon(std::ssize(beacons)), "");
+  beacons.push_back(history().tick());
+  if (beacons.size() < kBeacons)
+    after(delay_of(4 * kMillisecond + 2 * daemon_.round_trip()), [this] { make_beacon(); });
+}
+
+// As if another writer filled the pipe and its reader emptied it. Now and then it stays full for
+// longer than the supervisor waits.
+void Witness::vary_room() {
+  constexpr int kSureBytes = 28 * kKiB;
+  const int room = one_of({0, 10, 30, 30, 100, kSureBytes});
+  files_.set_unread(output_.get(), kSureBytes - room);
+  after(percent(5) ? 300 * kMillisecond : delay_of(10 * kMillisecond), [this] { vary_room(); });
 }
 
 std::shared_ptr<Fd> Witness::listen(Fd& reader, std::function<void(std::string_view)> heard) {
@@ -59,6 +79,7 @@ DescriptorTable Witness::descriptors() {
   table.add({listen(errors_, [](std::string_view line) { fail_with(concat("it says: ", line)); })});
   table.add({listen(breaking_pipe_, [this](std::string_view line) { received_.emplace(line); })},
             kBreakingPipeFd);
+  if (workload().full_output) vary_room();
   return table;
 }
 
@@ -70,6 +91,7 @@ void Witness::hear_output(std::string_view line) {
   expect(write.empty() || daemon_.saved_writes().contains(write),
          "a line was shown before an earlier write was saved");
   history().lines.emplace_back(line);
+  history().shown_at.emplace(line, history().tick());
 }
 
 void Witness::look_at_disk() {
@@ -123,10 +145,19 @@ void Witness::check_order(const std::vector<Call>& calls) const {
              "a write to the pipe that breaks got a wrong result: ", describe(call));
       if (call.result < 0) count("writes to a broken pipe");
     }
+    if (call.kind == Kind::look_at_beacon && call.result < 0) {
+      const std::vector<Time>& beacons = history().beacons;
+      expect(call.argument >= std::ssize(beacons) || beacons[call.argument] > call.not_before,
+             "a look missed a file that was made before the line ahead of it was shown: ",
+             describe(call));
+      if (call.not_before > call.start) count("looks that ran ahead of a line");
+    }
     if (call.kind != Kind::write) continue;
     if (const auto saved = daemon_.saved_writes().find(call.bytes);
         saved != daemon_.saved_writes().end()) {
       expect(last_on_disk < saved->second, call.bytes, " was saved before an earlier local write");
+      expect(call.not_before < saved->second, call.bytes,
+             " was saved before an earlier line was shown");
       last_saved = std::max(last_saved, saved->second);
     } else if (const auto seen = writes_on_disk_.find(call.bytes); seen != writes_on_disk_.end()) {
       expect(last_saved < seen->second, call.bytes,

@@ -21,6 +21,8 @@ class Witness {
  private:
   // Returns the end for writing.
   std::shared_ptr<Fd> listen(Fd& reader, std::function<void(std::string_view line)> heard);
+  void make_beacon();
+  void vary_room();
   void hear_output(std::string_view line);
   void check_nothing_strayed() const;
   void check_order(const std::vector<Call>& calls) const;

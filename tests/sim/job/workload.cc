@@ -22,6 +22,7 @@ const Workload& workload() {
                     .refused_writes = has("refused_writes", 15),
                     .broken_pipe = has("broken_pipe", 15),
                     .relayed_output = has("relayed_output", 25),
+                    .full_output = has("full_output", 35),
                     .warnings = has("warnings", 35)};
   }();
   return drawn;

@@ -23,6 +23,7 @@ struct Workload {
   bool refused_writes;   // so has a file of the share
   bool broken_pipe;      // the reader of an inherited pipe goes away
   bool relayed_output;   // the job has --relay-output
+  bool full_output;      // the reader of standard output falls behind, so that lines are guesses
   bool warnings;  // the job is warned of the colleague's changes, and looks at a folder's time
 };
 
@@ -54,6 +55,9 @@ inline constexpr size_t kRoom = 12;
 // local disk that is named after that time.
 inline constexpr char kIncludeFolder[] = "i";
 inline std::string flag_for(Time time) { return "/flag" + std::to_string(time); }
+
+// The witness makes these on local disk, one after the other.
+inline std::string beacon(long number) { return "/beacon" + std::to_string(number); }
 
 inline constexpr int kBreakingPipeFd = 3;
 

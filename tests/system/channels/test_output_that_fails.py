@@ -1,5 +1,6 @@
 """Held output whose terminal, file or peer does not take it."""
 import contextlib
+import json
 import os
 import select
 import signal
@@ -24,6 +25,30 @@ def test_a_file_is_not_removed_when_the_terminal_that_was_to_get_its_copy_is_hun
     terminal.expect("1000\r\n"), time.sleep(2), os.close(terminal.master)
     status = os.waitstatus_to_exitcode(os.waitpid(terminal.pid, 0)[1])
     assert (centre.mount / "original").exists() and status != 0, status
+
+
+@pytest.mark.parametrize("size", [100, 2000, 16000, 100000])
+def test_nor_is_it_removed_by_a_job_that_has_run_ahead_to_the_end_of_the_copy(lab, size):
+    """P1, P22, P23. A change that is not yet saved keeps all the output held, and the terminal is hung up as the first shows."""
+    office, centre = with_original(lab, "seq 60000")
+    office.link("--rtt", "600ms")
+    script = f"trap '' HUP; echo >begun; dd if=original bs={size} status=none && rm original"
+    terminal = Terminal([AHEAD, "run", "--", "sh", "-c", script], office.mount, {})
+    terminal.expect("1\r\n"), os.close(terminal.master)
+    status = os.waitstatus_to_exitcode(os.waitpid(terminal.pid, 0)[1])
+    assert (centre.mount / "original").exists() and status == 1, status
+
+
+def test_lines_beyond_a_terminals_room_do_not_wait(lab):
+    """It prints 108 KB, where a terminal is trusted with 16 KiB, and all of it while its change is unsaved."""
+    office, _ = with_original(lab, "seq 20000")
+    office.link("--rtt", "1s")
+    stats, script = lab.scratch / "stats.json", "echo >begun; dd if=original bs=2000 status=none; echo end"
+    terminal = Terminal([AHEAD, "run", "--stats", str(stats), "--", "sh", "-c", script], office.mount, {})
+    terminal.expect("end\r\n")
+    assert os.waitpid(terminal.pid, 0)[1] == 0
+    assert terminal.transcript.split()[:20001] == [*map(str, range(1, 20001)), "end"]
+    assert not [reason for reason in json.loads(stats.read_text())["waits"] if "output" in reason or "writing" in reason]
 
 
 def listener(receive_buffer=None):

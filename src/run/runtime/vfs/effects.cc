@@ -15,15 +15,20 @@ struct Others {
   // Those that run, or that go on as soon as a turn has passed, as one that waits for room in a
   // pipe.
   size_t catching_up = 0;
+  // A vfork child that is on its way to execve. After a boundary it would have no checkpoint for
+  // its look at the program, and its command would lose two turns to waiting.
+  bool is_any_spawning = false;
 };
 
 Others count_others() REQUIRES_JOB_LOCK {
   const Waits::Reason* const next_turn = &job().statistics.waits[kNextTurn];
   Others others;
   job().processes.for_each([&](const Process& other) {
-    if (other.state == Process::State::running && !other.asleep && !other.is_outside &&
-        !other.is_stopped && &other != &process() && &other != &actor())
-      (other.waiting_for == next_turn ? others.awaiting_turn : others.catching_up)++;
+    if (other.state != Process::State::running || other.asleep || other.is_outside ||
+        other.is_stopped || &other == &process() || &other == &actor())
+      return;
+    (other.waiting_for == next_turn ? others.awaiting_turn : others.catching_up)++;
+    others.is_any_spawning |= other.holds_up_boundary && !other.waiting_for;
   });
   return others;
 }
@@ -85,7 +90,7 @@ long admit_barrier() {
   const Others others = count_others();
   const bool lets_others_catch_up =
       others.catching_up > (turns >= kTurnsThatKeepTheLinkBusy ? 0 : others.awaiting_turn + 1);
-  return lets_others_catch_up ? need_progress_or_pause(kNextTurn) : 0;
+  return lets_others_catch_up || others.is_any_spawning ? need_progress_or_pause(kNextTurn) : 0;
 }
 
 long begin_turn_after(Position effect) {

@@ -38,6 +38,7 @@ Output& hold_part_of_write(Sink& sink, std::span<const char> bytes, size_t done,
 }
 
 void hold_write(Sink& sink, std::span<const char> bytes, Risk risk) {
+  const Position undated = actor().antecedents.undated;
   for (size_t done = 0; done < bytes.size(); done += kMaxRecordData) {
     const Output& output = hold_part_of_write(sink, bytes, done, risk);
     if (risk == Risk::decisive) risk = Risk::testable;  // the rest joins its group
@@ -45,6 +46,9 @@ void hold_write(Sink& sink, std::span<const char> bytes, Risk risk) {
     if (risk != Risk::none) actor().antecedents.told = output.at;
     if (sink.bit) actor().antecedents.streamed.learn({output.at, sink.bit});
   }
+  // `told` keeps later looks behind a line, whether or not that is a guess. Were it also undated,
+  // each of a command's processes would open a check, and its changes would wait a second turn.
+  if (sink.is_standard && sink.bit) actor().antecedents.undated = undated;
 }
 
 }  // namespace ahead::run

@@ -15,6 +15,9 @@
 namespace ahead::run {
 namespace {
 
+// make with 32 slots prints up to half of this in one turn, when all link or archive at once.
+constexpr uint64_t kMaxGuessedTerminalOutput = kMiB;
+
 // What the kernel says of a stream just before a write.
 struct Stream {
   FileId id;
@@ -90,30 +93,33 @@ long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
     risk = Risk::none;
     return 0;
   }
-  // make prints a command and starts it, and that changes the share. A guess here would cost it and
-  // each child a checkpoint. Room comes sooner, with the next verdict.
-  const Process& me = actor();
-  if (stream.is_standard && size <= room && me.streamed_since_fork + size <= room &&
-      journal.last_change > journal.confirmed)
-    return need_progress("room in the job's output");
   // Beyond its room, the guess is that the reader will have made more. That is not worth trying if
-  // the reader is in the job and so waits for this very output, or if it has been slow. Nor is it
-  // while barriers are waiting: they delay all output, so make would guess every line from then on.
-  const bool may_exceed = stream.is_inherited && !is_terminal && held <= kMaxGuessedOutput &&
-                          !journal.has_barriers() &&
-                          !(trouble && read_clock() < trouble->slow_until);
-  if (held > room && !may_exceed) return kMustWait;
+  // it has been slow, or if it is in the job and so waits for this very output. A terminal shows
+  // all that is held before it shows the effect of Ctrl-C, so it is given less.
+  const bool is_slow = trouble && read_clock() < trouble->slow_until;
+  const bool is_line = stream.is_standard && size <= stream.buffer.capacity;
+  const bool is_bulk = stream.is_inherited && !is_terminal && !journal.has_barriers();
+  const uint64_t most = is_terminal ? kMaxGuessedTerminalOutput : kMaxGuessedOutput;
+  if (held > room && (is_slow || held > most || !(is_line || is_bulk))) return kMustWait;
+  const Process& me = actor();
   const bool fills_group =
       me.may_join_group() && me.group_stream_bytes + size > stream.buffer.capacity;
   risk = fills_group ? Risk::decisive : Risk::testable;
   return 0;
 }
 
+// For the hint at the job's end.
+void note_in_step() REQUIRES_JOB_LOCK {
+  CopiedOutput& copied = job().copied;
+  const Position last = std::exchange(copied.last_in_step, job().journal.tail());
+  copied.batches_in_step += last < job().journal.last_boundary();
+}
+
 // A busy job's batches stay open for up to 150 ms, in which a talkative make would use up the pipe.
 void note_in_flight(const Stream& stream, Sink& sink, uint64_t bytes) REQUIRES_JOB_LOCK {
   Journal& journal = job().journal;
-  if (journal.last_in_flight < journal.last_boundary())
-    sink.open_bytes = 0, job().copied.batches_in_step++;
+  if (journal.last_in_flight < journal.last_boundary()) sink.open_bytes = 0;
+  note_in_step();
   journal.last_in_flight = journal.tail();
   job().streams.sure_bits |= sink.bit;
   sink.open_bytes += bytes;
@@ -145,7 +151,7 @@ long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
       job().has_output_on_share = true;
     }
     if (risk != Risk::none && !S_ISREG(stream.type)) actor().group_stream_bytes += bytes.size();
-    actor().streamed_since_fork += bytes.size();
+    if (risk != Risk::none && stream.is_standard) note_in_step();
     if (risk == Risk::none && !is_copied) note_in_flight(stream, *sink, bytes.size());
     if (!stream.is_inherited) job().journal.last_sent = job().journal.tail();
     return bytes.size();

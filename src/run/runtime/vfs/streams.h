@@ -7,7 +7,8 @@
 //              If the reader goes before it arrives, it is lost as it would have been
 //              in the pipe's buffer.
 //   A guess    Other output, as run/state/effects.h describes. A group of writes is no larger than
-//              the pipe, so `cat big | head` gets its SIGPIPE within one pipeful of the true place.
+//              the pipe, so `cat big | head` gets its SIGPIPE within one pipeful of the true place,
+//              and a terminal that is hung up loses no more than it could have held.
 //   Direct     The process waits until it is committed, and the kernel makes the call. That is so
 //              whenever the stream is full, slow or broken, so the supervisor never waits long for
 //              a reader, and one full output stops no other. It is so for a socket too, unless that

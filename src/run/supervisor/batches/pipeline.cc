@@ -165,7 +165,9 @@ void Pipeline::send_ready() {
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
     if (awaits_sealing(pending_[sent_].range.boundary->at)) return;
     if (warnings_.holds_back(pending_[sent_].range)) return;
-    if (awaits_effects(pending_[sent_].range) || is_found_wrong(pending_[sent_])) return;
+    if (awaits_effects(pending_[sent_].range)) return;
+    pending_[sent_].flight.begun = read_clock();
+    if (is_found_wrong(pending_[sent_])) return;
     std::vector<JournalStep> steps = steps_in(pending_[sent_].range);
     if (is_held_back_ && holds_back(pending_[sent_], steps)) return;
     if (!may_overtake_temporaries(pending_[sent_], steps)) return;
@@ -320,7 +322,10 @@ void Pipeline::send(Pending& batch, std::vector<JournalStep> all_steps) {
   if (needs_hold && !warnings_.is_giving_way()) message.hold = hold_for(round_trip_);
   batch.hold_asked_at = hold_clock();
   message.steps = encode_steps(steps, batch.spoiled, dead, message.date.has_value());
-  batch.flight = {.sent = read_clock(), .steps = steps.size(), .bytes = message.steps.size()};
+  batch.flight = {.begun = batch.flight.begun,
+                  .sent = read_clock(),
+                  .steps = steps.size(),
+                  .bytes = message.steps.size()};
   probe::batch_sending(batch.id, batch.range.boundary->at);
   parts_.send(std::move(message));
   if (needs_hold && warnings_.is_giving_way()) ask_for_narrow_hold(batch);
@@ -418,6 +423,7 @@ void Pipeline::confirm(Pending& batch) {
     parts_.checkpoints.collect(read_clock());
     lingering = parts_.checkpoints.take_lingering(confirmation.awaits_clones);
   }
+  parts_.account.note_confirmed(batch.flight, read_clock());
   if (confirmation.awaits_clones) last_close_ = batch.range.boundary->at;
   parts_.releaser.release(batch.range, [this, lingering = std::move(lingering)] {
     for (const pid_t pid : lingering) parts_.checkpoints.await_dismissed(pid);
