@@ -10,7 +10,7 @@
 namespace ahead::run {
 
 bool Checkpoint::is_being_made() const {
-  return kind == Kind::clone && (zygote ? zygote->pid == 0 || !start->is_filled : pid == 0);
+  return form == Form::of_zygote ? zygote->pid == 0 || !start->is_filled : awaits_fork();
 }
 
 void Checkpoint::leave_zygote() {
@@ -66,8 +66,7 @@ bool Process::may_guess() const {
 }
 
 const Process* Process::may_hear_from() const {
-  if (!checkpoint || checkpoint->kind != Checkpoint::Kind::clone || checkpoint->awaits_fork())
-    return nullptr;
+  if (!checkpoint || !checkpoint->has_clone() || checkpoint->awaits_fork()) return nullptr;
   // A child that is born again forgets why it went back, and could do the same for ever.
   if (rollback_count > 0 || !has_policy(Policy::only_child)) return nullptr;
   const bool in_open_batch = first_effect > job().journal.last_boundary();
@@ -262,21 +261,32 @@ void Process::send(int signal) {
   }
 }
 
-Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
+SavedState Process::save() const {
+  return {anchor, antecedents.streamed, runs, limits, dispositions, sent_child_signals, adopts_orphans};
+}
+
+// `sent_child_signals` never falls: Checkpoints::resume() makes news of the difference.
+void Process::go_back_to(const Checkpoint& target) {
+  const SavedState& saved = target.saved;
+  anchor = saved.anchor;
+  if (!target.has_clone()) return;
+  // Or it would wait for the backlog of a process that it no longer follows from.
+  antecedents.streamed = saved.streamed;
+  runs = saved.runs;
+  limits = saved.limits;
+  dispositions = saved.dispositions;
+  adopts_orphans = saved.adopts_orphans;
+}
+
+Checkpoint& Process::add_checkpoint(Checkpoint::Form form, uint64_t cost) {
   if (effect_is_in_closed_batch())
     job().dearest_checkpoint = std::max(job().dearest_checkpoint, cost);
   Checkpoint& added = job().heap.make<Checkpoint>();
   added = {.earlier = checkpoint,
            .process = this,
-           .kind = kind,
+           .form = form,
            .at = job().journal.tick(),
-           .anchor = anchor,
-           .streamed = antecedents.streamed,
-           .runs = runs,
-           .limits = limits,
-           .dispositions = dispositions,
-           .sent_child_signals = sent_child_signals,
-           .adopts_orphans = adopts_orphans,
+           .saved = save(),
            .follows_guesses = speculative()};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "run/state/checkpoint.h"
 #include "run/state/guess_buffer.h"
 #include "run/state/last_settings.h"
 #include "run/state/local_disk.h"
@@ -29,73 +30,6 @@ struct Description;
 struct Handoff;
 struct Output;
 class Pipe;
-
-// The file that a process runs: see runtime/vfs/running_programs.h.
-struct RunningProgram {
-  FileId id;
-  // Set if the process may have only a copy of the file, whose number a new one can then take.
-  std::optional<Time> born;
-  // For other processes' looks at /proc/PID/exe. A file of the share has these four.
-  Ino ino{}, folder{};
-  ShareMount::Id mount{};
-  UsedName name;
-  bool is_inherited = false;  // from its parent: it has not called execve
-};
-
-// The limits that a program has set, where the kernel has others that the runtime needs: see
-// runtime/kernel/kept_limits.h.
-struct KeptLimits {
-  rlimit core{};
-  std::optional<rlim_t> hard_files;
-};
-
-// For /proc to show. The kernel has the runtime's handlers, also for what a guess ignores.
-struct Dispositions {
-  uint64_t ignored = 0, caught = 0;
-};
-
-// A place to go back to: a parked clone or, for a process that cannot be cloned, the start of the
-// system call that it is in. It then waits at the end of that call for the verdict.
-struct Checkpoint {
-  enum class Kind : uint8_t { clone, call };
-  static constexpr pid_t kDied = -1;
-
-  bool is_being_made() const;
-  bool awaits_fork() const { return kind == Kind::clone && !zygote && pid == 0; }
-  void leave_zygote() REQUIRES_JOB_LOCK;
-  void set_cost(uint64_t bytes);
-  // Charges it for what its process has copied or freed, going by what that has now.
-  void meter(uint64_t faults_now, uint64_t bytes_now);
-
-  Link<Checkpoint> link;  // in the job
-  Checkpoint* earlier = nullptr;
-  Process* process = nullptr;
-  Kind kind{};
-  pid_t pid = 0;  // of the clone; the kernel writes it
-  // With these, the clone is made only when it is `wanted`.
-  Zygote* zygote = nullptr;
-  Handoff* start = nullptr;
-  bool wanted = false;
-  Position at = 0;
-  Position last_dependency = 0;     // the last that could send the process back here
-  Anchor anchor;                    // its process's, when it was taken
-  Streamed streamed;                // likewise
-  RunningProgram runs;              // likewise
-  KeptLimits limits;                // likewise
-  Dispositions dispositions;        // likewise
-  uint32_t sent_child_signals = 0;  // likewise
-  bool adopts_orphans = false;      // likewise
-  Time noticed = 0;                 // by the supervisor
-  uint64_t cost = 0;
-  uint64_t faults = 0;         // that its process had taken
-  uint64_t metered_bytes = 0;  // that its process had, if it is metered: state/large_checkpoints.h
-  uint64_t real_faults = 0;    // as the kernel counts them for the present real process
-  uint64_t signals_due = 0;    // from outside: they ended the process, or came after it had ended
-  bool follows_guesses = false;  // its process was speculative when it was taken
-  bool made_by_parent = false;   // its process's parent makes it
-  bool of_threads = false;       // each page that is copied for it then interrupts them all
-  bool holds_outside = false;    // others can tell when its descriptors close
-};
 
 // What the kernel has said to a lock on local disk.
 struct LockAnswer {
@@ -199,7 +133,10 @@ struct Process {
   // Of some slots of `signal_log`, a bit for each.
   size_t oldest_signal_of(uint64_t slots) const;
 
-  Checkpoint& add_checkpoint(Checkpoint::Kind kind, uint64_t cost) REQUIRES_JOB_LOCK;
+  SavedState save() const;
+  // In a rollback. Only its anchor goes back if the real process stays.
+  void go_back_to(const Checkpoint& target) REQUIRES_JOB_LOCK;
+  Checkpoint& add_checkpoint(Checkpoint::Form form, uint64_t cost) REQUIRES_JOB_LOCK;
   void remove_checkpoint(Checkpoint& checkpoint) REQUIRES_JOB_LOCK;
 
   // The tree.
@@ -366,7 +303,7 @@ struct Process {
   // It guesses none of its next few facts. They may be new ones each time, and never become
   // contended, as when a link keeps moving to a new folder.
   uint32_t back_off_for = 0;
-  std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
+  std::atomic<bool> call_failed = false;  // a Checkpoint::Form::call was gone back to
   std::atomic<bool> asleep = false;
   std::atomic<int> calls_on_mount = 0;  // see MayWaitOnMount
   std::atomic<bool> reminded = false;   // by a kFreezeSignal that it has yet to take

@@ -54,7 +54,7 @@ struct Account {
   Status publish(const JobOptions& options) const;
 
   Time start = 0, end = 0;
-  Time command_end = 0;  // from here on it only waited for the server
+  Time command_end = 0;      // from here on it only waited for the server
   Time supervisor_time = 0;  // on a processor
   uint64_t guesses = 0;
   uint64_t wrong_guesses = 0;

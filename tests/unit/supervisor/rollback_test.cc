@@ -26,7 +26,7 @@ class RollbackTest : public MappedJob {
     confirmed_ = &job().journal.close_batch();
     job().journal.confirmed = confirmed_->at;
     for (Process* child : {writer_, reader_, bystander_})
-      child->add_checkpoint(Checkpoint::Kind::call, 0);
+      child->add_checkpoint(Checkpoint::Form::call, 0);
   }
 
   Process& start(Process& process) {
@@ -66,7 +66,7 @@ TEST_F(RollbackTest, AWrongGuessTakesItsReaderWithItAndNobodyElse) {
 
   EXPECT_EQ(fail(wrong), 2);
   EXPECT_TRUE(writer_->call_failed && reader_->call_failed && !bystander_->call_failed);
-  reader_->add_checkpoint(Checkpoint::Kind::call, 0);
+  reader_->add_checkpoint(Checkpoint::Form::call, 0);
   EXPECT_EQ(pipe_->unread(), 5);
   EXPECT_EQ(read(*reader_, 5), "right");
 }

@@ -241,7 +241,7 @@ bool complete(Checkpoint& checkpoint) {
 
 Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost) {
   if (job().undo_bytes() + cost > job().settings.max_undo || has_most_checkpoints()) return nullptr;
-  Checkpoint& checkpoint = owner.add_checkpoint(Checkpoint::Kind::clone, cost);
+  Checkpoint& checkpoint = owner.add_checkpoint(Checkpoint::Form::clone, cost);
   checkpoint.holds_outside = touches_outside();
   checkpoint.of_threads = program().is_threaded();
   if (checkpoint.of_threads)
@@ -304,7 +304,7 @@ long take_checkpoint() {
   }
   program().fork_history.waits++;
   const JobLock lock;
-  actor().add_checkpoint(Checkpoint::Kind::call, 0);
+  actor().add_checkpoint(Checkpoint::Form::call, 0);
   begin_guessing_unprotected();
   return 0;
 }

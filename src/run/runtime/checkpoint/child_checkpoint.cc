@@ -29,7 +29,7 @@ Checkpoint* reserve_child_checkpoint(Process& child, uint64_t bytes) {
     return nullptr;
   due--;
   Checkpoint* checkpoint = reserve_checkpoint(child, bytes + kProcessCost);
-  if (checkpoint) checkpoint->made_by_parent = true;
+  if (checkpoint) checkpoint->form = Checkpoint::Form::made_by_parent;
   return checkpoint;
 }
 
@@ -53,7 +53,7 @@ bool fork_child_checkpoint(Checkpoint& checkpoint) {
 bool await_checkpoint_from_parent() {
   const auto is_on_its_way = [] {
     const Checkpoint* newest = __atomic_load_n(&actor().checkpoint, __ATOMIC_RELAXED);
-    return newest && newest->made_by_parent && newest->awaits_fork();
+    return newest && newest->form == Checkpoint::Form::made_by_parent && newest->awaits_fork();
   };
   if (!actor().is_copy_of_parent) return false;
   for (const Time start = read_clock(); is_on_its_way() && read_clock() - start < kLongestWait;)

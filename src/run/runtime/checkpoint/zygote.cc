@@ -93,6 +93,7 @@ Zygote& add_zygote(const KernelState& state, uint64_t cost) {
 }
 
 void use_zygote(Checkpoint& checkpoint, Zygote& zygote, Handoff& start) {
+  checkpoint.form = Checkpoint::Form::of_zygote;
   checkpoint.zygote = &zygote;
   checkpoint.start = &start;
   zygote.users++;

@@ -12,7 +12,7 @@
 // Invariants:
 // - A call yields only while it has done nothing that starting over would do twice: it has made no
 //   effect, has not been through wait_until_committed(), and is not in retry_on_restart().
-// - A call that has only a Checkpoint::Kind::call never yields. A rollback would take back what the
+// - A call that has only a Checkpoint::Form::call never yields. A rollback would take back what the
 //   other threads had put in the journal, and not what they had in memory.
 // - Every call ends. One that starts over may guess again and need the same wait again, so each
 //   time that happens it holds out against the other threads for twice as long.

@@ -122,7 +122,7 @@ struct Thread {
   bool blocks_segv;
   uint64_t hidden_faults;   // that it only seems to block
   greg_t faulted_at;        // the instruction for which it was last given a region
-  bool waits_at_end;        // this call has a Checkpoint::Kind::call
+  bool waits_at_end;        // this call has a Checkpoint::Form::call
   bool awaits_verdict;      // and has come to that wait
   bool awaits_events;       // in epoll_wait
   bool has_waited_to_look;  // this call has, and has started over: see vfs/looks.cc

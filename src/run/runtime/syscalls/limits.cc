@@ -24,7 +24,7 @@ void keep_core_limit(pid_t pid, rlimit limit) {
   if (!named) return;
   named->limits.core = limit;
   if (named == &process()) return;
-  for (Checkpoint* one = named->checkpoint; one; one = one->earlier) one->limits.core = limit;
+  for (Checkpoint* one = named->checkpoint; one; one = one->earlier) one->saved.limits.core = limit;
 }
 
 // See set_program_mask(), which each other thread calls when it is reminded.

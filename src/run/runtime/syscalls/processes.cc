@@ -295,7 +295,7 @@ long prepare_to_be_undumpable() {
 bool has_clones() {
   const JobLock lock;
   for (const Checkpoint& checkpoint : job().checkpoints) {
-    if (checkpoint.kind == Checkpoint::Kind::clone) return true;
+    if (checkpoint.has_clone()) return true;
   }
   return false;
 }

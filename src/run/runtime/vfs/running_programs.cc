@@ -54,7 +54,7 @@ Runners find_runners(FileId id, Time born) REQUIRES_JOB_LOCK {
     rely_on(process);
   });
   for (const Checkpoint& checkpoint : job().checkpoints) {
-    if (is_it(checkpoint.runs)) rely_on(*checkpoint.process);
+    if (is_it(checkpoint.saved.runs)) rely_on(*checkpoint.process);
   }
   return runners;
 }

@@ -52,7 +52,7 @@ void Checkpoints::read_meters(Time now) {
     job().has_metered_checkpoints = true;
     Process& process = *checkpoint.process;
     const Checkpoint* newest = process.checkpoint;
-    while (newest->kind != Checkpoint::Kind::clone) newest = newest->earlier;
+    while (!newest->has_clone()) newest = newest->earlier;
     if (newest != &checkpoint || checkpoint.is_being_made()) continue;
     const Usage usage = usage_of(process.real_pid);
     checkpoint.meter(usage.faults, usage.bytes);
@@ -69,7 +69,8 @@ void Checkpoints::collect(Time now) {
   const uint64_t bytes_before = job().checkpoint_bytes;
   for (Checkpoint& checkpoint : job().checkpoints) {
     Process& process = *checkpoint.process;
-    const Process* maker = checkpoint.made_by_parent ? process.parent : &process;
+    const Process* maker =
+        checkpoint.form == Checkpoint::Form::made_by_parent ? process.parent : &process;
     if (checkpoint.is_being_made() && maker && maker->real_pid) continue;
     if (checkpoint.noticed == 0) checkpoint.noticed = now;
     if (&checkpoint == process.checkpoint) {
@@ -119,14 +120,12 @@ void Checkpoints::discard(Checkpoint& checkpoint) {
 }
 
 void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
-  AHEAD_CHECK(checkpoint.kind == Checkpoint::Kind::clone && checkpoint.pid != 0);
+  AHEAD_CHECK(checkpoint.has_clone() && checkpoint.pid != 0);
   AHEAD_CHECK(!checkpoint.process->real_pid);
   Process& process = *checkpoint.process;
   const pid_t pid = checkpoint.pid;
-  // Or it would wait for the backlog of a process that it no longer follows from.
-  process.antecedents.streamed = checkpoint.streamed;
   process.handoff = std::exchange(checkpoint.start, nullptr);
-  if (process.sent_child_signals != checkpoint.sent_child_signals) {
+  if (process.sent_child_signals != checkpoint.saved.sent_child_signals) {
     const pid_t sender = job().processes.known_pid(process.child_signal_sender);
     process.last_other_news = {++process.child_news_count, sender, kSentByProgram};
   }

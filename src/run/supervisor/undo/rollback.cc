@@ -152,15 +152,11 @@ class Rollback {
         checkpoints_.discard(*process->checkpoint);
       }
       if (!rewind.checkpoint) continue;
-      process->anchor = rewind.checkpoint->anchor;
+      process->go_back_to(*rewind.checkpoint);
       process->rollback_count = std::min(process->rollback_count + 1, kMaxRollbackCount);
       process->refusal.is_fresh &= !rewind.kills() && !rewind.checkpoint->follows_guesses;
       if (rewind.kills()) {
         discard(process->handoff);
-        process->runs = rewind.checkpoint->runs;
-        process->limits = rewind.checkpoint->limits;
-        process->adopts_orphans = rewind.checkpoint->adopts_orphans;
-        process->dispositions = rewind.checkpoint->dispositions;
         process->asleep = process->reminded = process->call_failed = false;
         process->waiting_for = nullptr;
         process->is_bound_to_heed = false;
@@ -195,7 +191,7 @@ class Rollback {
     bool killed = false;
     LastSettings settings{};  // of the real process that is replaced
 
-    bool kills() const { return !checkpoint || checkpoint->kind == Checkpoint::Kind::clone; }
+    bool kills() const { return !checkpoint || checkpoint->has_clone(); }
   };
 
   bool is_undone(Process* process, Position at) const {
