@@ -112,11 +112,13 @@ def run_printing(command: list[str], folder: Path, output: str, log: Path) -> by
     return re.sub(rb"ahead: .*\n", b"", log.read_bytes() if reader < 0 else bytes(printed))
 
 
-def time_build(command: list[str], folder: Path, results: Path, output: str, log: Path) -> Build:
+def time_build(lab: Lab, command: list[str], folder: Path, results: Path, output: str) -> Build:
     """`results` is the same tree, as seen from beside the servers."""
+    before = processor_times(lab)
     with sampling() as samples:
-        printed = run_printing(command, folder, output, log)
+        printed = run_printing(command, folder, output, lab.scratch / "make.log")
     start, build = samples[0].at, Build(samples[-1].at - samples[0].at, printed)
+    build.figures = {part: ticks / TICK for part, ticks in (processor_times(lab) - before).items()}
     made = {path: path.stat().st_mtime - start for path in (results / "out").rglob("*") if path.is_file()}
     for phase, suffix in ("objects", ".o"), ("archives", ".a"):
         times = [at for path, at in made.items() if path.suffix == suffix and at > 0]
@@ -127,7 +129,8 @@ def time_build(command: list[str], folder: Path, results: Path, output: str, log
     for part, (first, last) in {"body": (body[0], body[-1]), "whole": (samples[0], samples[-1])}.items():
         for kind in "user", "system", "disk", "idle", "stolen":
             build.figures[f"{part} {kind}"] = getattr(last, kind) - getattr(first, kind)
-    build.figures["body unused"] = statistics.mean(max(0, len(os.sched_getaffinity(0)) - one.runnable) for one in body) * (body[-1].at - start)
+    cores = len(os.sched_getaffinity(0))
+    build.figures["body unused"] = statistics.mean(max(0, cores - one.runnable) for one in body) * (body[-1].at - start)
     return build
 
 
@@ -152,7 +155,7 @@ def read_trace(trace: Path, build: Build) -> None:
         build.figures |= {f"{name}{percent}": quantile(values, percent / 100) for percent in (50, 99)}
         build.figures[f"{name} total"] = sum(values) / 1000
     stats = events[0]["args"]
-    build.figures |= {"supervisor_seconds": 0} | {name: value for name, value in stats.items() if name != "waits"}
+    build.figures |= {name: value for name, value in stats.items() if name != "waits"}
     build.figures["sending"] = max(stats["bytes_sent"], stats["bytes_received"]) / LINK_BYTES_A_SECOND
     build.waits = stats["waits"]
 
@@ -160,7 +163,7 @@ def read_trace(trace: Path, build: Build) -> None:
 def compare(twin: Twin, office: Client, kind: str, output: str, variables: list[str],
             options: argparse.Namespace) -> tuple[Build, Build]:
     lab, make = office.lab, ["make", f"-j{options.jobs}"]
-    log, trace, stop = (lab.scratch / name for name in ("make.log", "trace.json", "stop"))
+    trace, stop = lab.scratch / "trace.json", lab.scratch / "stop"
     if kind != "no-op":
         header = shared_header(40 if kind == "incremental" else 0)
         change = "true" if options.workspace else edit(header, random.getrandbits(30))
@@ -168,14 +171,12 @@ def compare(twin: Twin, office: Client, kind: str, output: str, variables: list[
     stop.unlink(missing_ok=True)
     colleague = kind == "contended" and twin.centre.start_plain(options.colleague, cwd=twin.name, env={"STOP": stop})
     ahead = ["env", *variables, str(BIN / "ahead"), "shell" if output == "shell" else "run", "--trace", str(trace), "--"]
-    before = processor_times(lab)
-    remote = time_build(ahead + make, office.mount / twin.name, twin.centre.mount / twin.name, output, log)
-    remote.figures |= {part: ticks / TICK for part, ticks in (processor_times(lab) - before).items()}
+    remote = time_build(lab, ahead + make, office.mount / twin.name, twin.centre.mount / twin.name, output)
     stop.touch()
     if colleague:
         colleague.finish()
     read_trace(trace, remote)
-    local = time_build(make, twin.folder, twin.folder, output, log)
+    local = time_build(lab, make, twin.folder, twin.folder, output)
     assert Counter(remote.printed) == Counter(local.printed), "the build printed something else"
     twin.both(DIGEST)
     return remote, local
@@ -187,11 +188,12 @@ PHASES = ("  s: objects {objects0:.2f} {objects50:.2f} {objects90:.2f} {objects1
           "(no work {body unused:.0f}) stolen {body stolen:.1f}; all: {whole user:.0f} {whole system:.0f} idle {whole idle:.0f}")
 JOB = ("  core-s: supervisor {supervisor_seconds:.1f} daemons {daemons:.1f} servers {servers:.1f}; "
        "sending {sending:.2f} s, saving {seconds_saving:.2f} s\n"
-       "  {barriers:.0f} turns {batches:.0f} batches {checkpoint_forks:.0f} forks {rollbacks:.0f} rollbacks {late_batches:.0f} late "
-       "{rechecks:.0f} rechecks; ms 50%/99%: turn {turn50:.0f}/{turn99:.0f} flight {flight50:.0f}/{flight99:.0f} "
+       "  {barriers:.0f} turns {batches:.0f} batches {checkpoint_forks:.0f} forks {rollbacks:.0f} rollbacks "
+       "{late_batches:.0f} late {rechecks:.0f} rechecks; "
+       "ms 50%/99%: turn {turn50:.0f}/{turn99:.0f} flight {flight50:.0f}/{flight99:.0f} "
        "gap {gap50:.1f}/{gap99:.0f} effects {effects50:.1f}/{effects99:.0f} preparing {preparing50:.1f}/{preparing99:.0f}")
-BRIEF = ("; user {whole user:.0f} sys {whole system:.0f} idle {whole idle:.0f}; {barriers:.0f} turns {checkpoint_forks:.0f} forks, "
-         "flight {flight50:.0f} gap {gap50:.0f}")
+BRIEF = ("; user {whole user:.0f} sys {whole system:.0f} idle {whole idle:.0f}; "
+         "{barriers:.0f} turns {checkpoint_forks:.0f} forks, flight {flight50:.0f} gap {gap50:.0f}")
 
 
 def medians(all_figures: list[dict[str, float]]) -> dict[str, float]:

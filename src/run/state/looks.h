@@ -71,12 +71,16 @@ struct Look {
 // One process adds to a block, under its Program's lock but not the job's. Looks follow it.
 struct LookBlock {
   bool try_to_add(const Look& look, std::string_view path);
-  void for_each(auto visit) {
+  bool any_of(auto holds) {
     for (uint32_t at = 0, end = used; at < end;) {
       auto& look = *reinterpret_cast<Look*>(reinterpret_cast<char*>(this + 1) + at);
       at += Look::bytes_for(look.path_length);
-      visit(look);
+      if (holds(look)) return true;
     }
+    return false;
+  }
+  void for_each(auto visit) {
+    any_of([&](Look& look) { return visit(look), false; });
   }
 
   Link<LookBlock> link;
@@ -116,14 +120,16 @@ class Looks {
     for (LookBlock& block : full_) block.for_each(visit);
     for (LookBlock& block : filling_) block.for_each(visit);
   }
-  // Those whose anchors lie between these two boundaries.
-  void for_each_between(Position after, Position before, auto visit) REQUIRES_JOB_LOCK {
+  // Those that hold a look whose anchor lies between these two positions. Until that anchor is
+  // confirmed or undone such a block only grows, and so may be read without the lock.
+  void for_each_block_between(Position after, Position before, auto visit) REQUIRES_JOB_LOCK {
+    const auto is_between = [&](const Look& look) {
+      return look.anchor.at > after && look.anchor.at < before;
+    };
     for (List<LookBlock>* blocks : {&full_, &filling_}) {
       for (LookBlock& block : *blocks) {
-        if (block.used == 0 || block.last_anchor <= after || block.first_anchor >= before) continue;
-        block.for_each([&](Look& look) {
-          if (look.anchor.at > after && look.anchor.at < before) visit(look);
-        });
+        if (block.last_anchor > after && block.first_anchor < before && block.any_of(is_between))
+          visit(block);
       }
     }
   }

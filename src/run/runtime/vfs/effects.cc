@@ -141,8 +141,12 @@ long check_streams() {
       (me.last_stream_check > job().journal.last_rollback && me.checked_streams == streamed))
     return 0;
   AHEAD_PASS(admit_effect(Risk::check));
+  const Position effect = me.antecedents.effect;
   LocalChange& check = append_local_change(me, Output::Action::check_local, {}, Risk::check);
   check.awaits_readers = true;
+  // Behind a barrier, changes to the share need not wait for the check. No batch is sent while one
+  // of its changes follows from a backlog, so once such a batch has been sent this cannot fail.
+  if (job().journal.open_barrier() >= streamed.last) me.antecedents.effect = effect;
   me.last_stream_check = check.at, me.checked_streams = streamed;
   return 0;
 }

@@ -32,75 +32,6 @@ bool has_running_or_killed_processes() REQUIRES_JOB_LOCK {
 
 }  // namespace
 
-void LookRepeater::take(const Look& look) {
-  entries_[look.anchor.at].push_back({look, std::string(look.path())});
-}
-
-void LookRepeater::take_checked(const BatchRange& range) {
-  job().looks.for_each_between(range.after->at, range.boundary->at, [&](const Look& look) {
-    if (look.is_checked) take(look);
-  });
-}
-
-void LookRepeater::take_following_output(const BatchRange& range) {
-  job().looks.for_each_between(range.after->at, range.boundary->at, [&](const Look& look) {
-    if (look.follows_output) take(look);
-  });
-}
-
-void LookRepeater::take_dated(Position after, Position before) {
-  job().looks.for_each([&](const Look& look) {
-    if (!look.is_checked && !look.follows_output && look.anchor.at > after &&
-        look.anchor.at < before)
-      take(look);
-  });
-}
-
-const LookRepeater::Entry* LookRepeater::repeat(Position anchor) {
-  const auto anchored = entries_.find(anchor);
-  if (anchored == entries_.end()) return nullptr;
-  for (const Entry& entry : anchored->second) {
-    const auto [answer, is_new] = answers_.try_emplace(entry.path);
-    if (struct stat status; is_new && entry.look.parts & Look::kText) {
-      answer->second = Look::of_text(entry.path.c_str());
-    } else if (is_new) {
-      answer->second = ::lstat(entry.path.c_str(), &status) == 0
-                           ? Look::of(status, 0)
-                           : Look{.error = static_cast<uint8_t>(errno)};
-    }
-    if (!entry.look.is_borne_out_by(answer->second)) return &entry;
-  }
-  return nullptr;
-}
-
-std::vector<const LookRepeater::Entry*> LookRepeater::repeat_all() {
-  std::vector<const Entry*> changed;
-  for (const auto& [anchor, entries] : entries_) {
-    if (const Entry* entry = repeat(anchor)) changed.push_back(entry);
-  }
-  return changed;
-}
-
-void LookRepeater::blame_changed(Blame& blame) {
-  for (const Entry* changed : repeat_all()) {
-    const Anchor anchor = changed->look.anchor;
-    blame.wrong.push_back({.at = anchor.at, .process = anchor.process});
-    blame.add_cause({changed->path.empty() ? "a local file" : changed->path, "was changed"});
-  }
-}
-
-Blame repeat_looks_after_output(const BatchRange& range) {
-  if (!range.boundary->as<Boundary>()->has_looks_after_output) return {};
-  LookRepeater repeater;
-  {
-    const JobLock lock;
-    repeater.take_following_output(range);
-  }
-  Blame blame;
-  repeater.blame_changed(blame);
-  return blame;
-}
-
 std::vector<KnownVersion> known_versions(const std::vector<JournalStep>& steps) {
   std::vector<KnownVersion> known;
   for (uint32_t step = 0; step < steps.size(); step++) {
@@ -230,7 +161,7 @@ Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<Journ
     const JobLock lock;
     remedy.date = job().looks.sequencer_clock.earliest(read_clock());
     job().looks.redatings++;
-    repeater.take_dated();
+    repeater.take_dated(job().journal.confirmed, UINT64_MAX);
   }
   repeater.blame_changed(remedy.blame);
   return remedy;

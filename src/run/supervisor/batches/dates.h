@@ -1,48 +1,13 @@
 // The supervisor's part in keeping looks at local disk in order, which run/state/looks.h explains:
-// it gives batches their dates, repeats looks, and decides what becomes of a batch that is late.
+// it gives batches their dates, and decides what becomes of a batch that is late.
 #pragma once
 
 #include <unordered_map>
 
 #include "run/supervisor/batches/blame.h"
+#include "run/supervisor/batches/look_repeater.h"
 
 namespace ahead::run {
-
-// A copy of some of the log, which can be repeated without the job's lock.
-class LookRepeater {
- public:
-  struct Entry {
-    Look look;
-    std::string path;
-  };
-
-  // Takes the looks that are anchored at checks of this batch.
-  void take_checked(const BatchRange& range) REQUIRES_JOB_LOCK;
-  // Takes those of this batch that follow output.
-  void take_following_output(const BatchRange& range) REQUIRES_JOB_LOCK;
-  // Takes every unconfirmed look that counts on a date. One that follows output is repeated before
-  // its batch is sent again, and until then the kernel may lack what it has seen of that output.
-  void take_dated() REQUIRES_JOB_LOCK { take_dated(job().journal.confirmed, UINT64_MAX); }
-  // Only those that are anchored between these positions.
-  void take_dated(Position after, Position before) REQUIRES_JOB_LOCK;
-  // The first look at that anchor which comes out otherwise now, or null.
-  const Entry* repeat(Position anchor);
-  // One such look for each anchor that has any.
-  std::vector<const Entry*> repeat_all();
-  // Those anchors must be rolled back.
-  void blame_changed(Blame& blame);
-  // Most looks are at the same few paths, so each is asked about only once, until this is called.
-  void forget_answers() { answers_.clear(); }
-
- private:
-  void take(const Look& look);
-
-  std::map<Position, std::vector<Entry>> entries_;
-  std::unordered_map<std::string_view, Look> answers_;
-};
-
-// For a batch that is about to be sent, and whose barrier has fallen.
-Blame repeat_looks_after_output(const BatchRange& range);
 
 // See Batch::known_versions.
 std::vector<KnownVersion> known_versions(const std::vector<JournalStep>& steps);

@@ -6,31 +6,11 @@
 #include "run/supervisor/claims.h"
 #include "run/supervisor/command_news.h"
 #include "run/supervisor/start/region.h"
-#include "run/supervisor/undo/rollback.h"
 
 namespace ahead::run {
 namespace {
 
-// After a failed group of effects, its process makes at most this many directly. Once it has waited
-// for one it is committed, and makes the others directly anyway until it next guesses.
-constexpr size_t kMostEffectsToWaitFor = 16;
-
 const Boundary& end_of(const BatchRange& range) { return *range.boundary->as<Boundary>(); }
-
-// A backlog is known by the time that its batch is released.
-bool awaits_effects(const BatchRange& range) {
-  if (end_of(range).barrier > job().journal.released) return true;
-  if (!job().streams.has_backlog() && job().copied.first_lost == 0) return false;
-  Streamed streamed;
-  for_each_record(*range.after, *range.boundary, [&](Record& record) {
-    if (const Change* change = record.as<Change>()) streamed.learn(change->streamed);
-  });
-  const JobLock lock;
-  const CopiedOutput& copied = job().copied;
-  if (copied.first_lost && streamed.last >= copied.first_lost && streamed.bits & copied.lost_bits)
-    abandon_job(kRelayedOutputLost);
-  return job().streams.holds_up(streamed);
-}
 
 AssumedGroups assumed_groups(uint64_t generation, const BatchRange& range) {
   if (job().settings.groups_named_at < range.after->at) return {generation};
@@ -102,12 +82,12 @@ bool Pipeline::advance_oldest() {
 }
 
 // True once all of the batch's effects that could fail have been made.
-bool Pipeline::attempt_effects(const Pending& batch) {
+bool Pipeline::attempt_effects(Pending& batch) {
   if (end_of(batch.range).last_effect <= batch.range.after->at) return true;
   if (recheck_ && send_recheck()) return false;
   if (!std::exchange(is_attempting_, true)) {
     note_append_ends(*batch.range.after, *batch.range.boundary, batch.verdict.append_ends);
-    parts_.releaser.attempt(batch.range, batch.held_until);
+    parts_.releaser.attempt(batch.range, batch.held_until, checks_of(batch));
   }
   const std::optional<Releaser::Outcome> outcome = parts_.releaser.take_outcome();
   if (!outcome) return false;
@@ -121,6 +101,7 @@ bool Pipeline::attempt_effects(const Pending& batch) {
     recheck_.emplace(batch.range, *last, *outcome->failed);
     return attempt_effects(batch);
   }
+  batch.is_all_out = outcome->is_all_out;
   if (outcome->failed) failed_effect_ = outcome;
   return !outcome->failed;
 }
@@ -160,18 +141,55 @@ void Pipeline::judge_recheck(const Verdict& verdict) {
   advance();
 }
 
+// A backlog is known by the time that its batch's effects have been made.
+bool Pipeline::awaits_effects(const BatchRange& range) const {
+  if (end_of(range).barrier > made()) return true;
+  if (!job().streams.has_backlog() && job().copied.first_lost == 0) return false;
+  Streamed streamed;
+  for_each_record(*range.after, *range.boundary, [&](Record& record) {
+    if (const Change* change = record.as<Change>()) streamed.learn(change->streamed);
+  });
+  const JobLock lock;
+  const CopiedOutput& copied = job().copied;
+  if (copied.first_lost && streamed.last >= copied.first_lost && streamed.bits & copied.lost_bits)
+    abandon_job(kRelayedOutputLost);
+  return job().streams.holds_up(streamed);
+}
+
+Pipeline::Draft& Pipeline::draft_of(Pending& batch) {
+  if (batch.draft) return *batch.draft;
+  Draft& draft = batch.draft.emplace(Draft{steps_in(batch.range)});
+  batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(draft.all_steps) : nullptr;
+  draft.steps = without_repeats(draft.all_steps, batch.spoiled);
+  draft.dead_temporaries = dead_temporaries(batch.range, draft.all_steps);
+  const auto is_undated = [](const JournalStep& step) {
+    return step.change && step.change->is_undated;
+  };
+  if (draft.dead_temporaries.empty() && std::ranges::none_of(draft.steps, is_undated))
+    draft.encoded = encode_steps(draft.steps, batch.spoiled, {}, false);
+  draft.looks_after_output = LookRepeater::of_looks_after_output(batch.range);
+  return draft;
+}
+
+const std::shared_ptr<LookRepeater>& Pipeline::checks_of(Pending& batch) {
+  if (!batch.checks)
+    batch.checks = std::make_shared<LookRepeater>(LookRepeater::of_checks(batch.range));
+  return batch.checks;
+}
+
 void Pipeline::send_ready() {
   if (recheck_ || last_close_ > job().journal.released || parts_.dying.is_fenced()) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
-    if (awaits_sealing(pending_[sent_].range.boundary->at)) return;
-    if (warnings_.holds_back(pending_[sent_].range)) return;
-    if (awaits_effects(pending_[sent_].range)) return;
-    pending_[sent_].flight.begun = read_clock();
-    if (is_found_wrong(pending_[sent_])) return;
-    std::vector<JournalStep> steps = steps_in(pending_[sent_].range);
-    if (is_held_back_ && holds_back(pending_[sent_], steps)) return;
-    if (!may_overtake_temporaries(pending_[sent_], steps)) return;
-    send(pending_[sent_], std::move(steps));
+    Pending& batch = pending_[sent_];
+    if (awaits_sealing(batch.range.boundary->at)) return;
+    if (warnings_.holds_back(batch.range)) return;
+    if (awaits_effects(batch.range)) return void(draft_of(batch));
+    batch.flight.begun = read_clock();
+    if (is_found_wrong(batch)) return;
+    const std::vector<JournalStep>& steps = draft_of(batch).all_steps;
+    if (is_held_back_ && holds_back(batch, steps)) return;
+    if (!may_overtake_temporaries(batch, steps)) return;
+    send(batch);
   }
 }
 
@@ -183,7 +201,7 @@ bool Pipeline::may_overtake_temporaries(Pending& batch, const std::vector<Journa
   if (first == steps.end()) return true;
   if (parts_.redo.awaits_release(batch.range)) return false;
   if (parts_.redo.write({pending_.front().range.after, batch.range.boundary}, last_id_ + 1,
-                        volume_of(first->change->mutation)))
+                        volume_of(first->change->mutation), made()))
     return true;
   if (parts_.redo.awaits_release(batch.range)) return false;
   Blame blame{.causes = {{"$TMPDIR", "had no room for its redo log"}}};
@@ -292,36 +310,37 @@ const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<JournalStep>& a
                                                          : guesses[random_() % guesses.size()];
 }
 
-void Pipeline::send(Pending& batch, std::vector<JournalStep> all_steps) {
+void Pipeline::send(Pending& batch) {
+  Draft draft = std::move(draft_of(batch));
+  batch.draft.reset();
+  const std::vector<JournalStep>&all_steps = draft.all_steps, &steps = draft.steps;
   if (end_of(batch.range).last_effect > batch.range.after->at) {
     parts_.receive_sinks();
     parts_.names.watch(batch.range);
   }
   if (batch.guesses == 0) parts_.account.guesses += all_steps.size();
   batch.guesses = all_steps.size();
-  warnings_.note_steps(all_steps, parts_.account.processes);
   batch.has_changes = std::ranges::any_of(all_steps, &JournalStep::change);
   for (const JournalStep& step : all_steps) {
     if (step.change)
       batch.last_proposed = std::max(batch.last_proposed, step.change->mutation.time);
   }
-  batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(all_steps) : nullptr;
   batch.state = all_steps.empty() ? Pending::State::passed : Pending::State::sent;
-  if (all_steps.empty()) return;
+  if (all_steps.empty()) return warnings_.note_steps(all_steps, parts_.account.processes);
   batch.id = ++last_id_;
   // A failed effect could bring back a process that has such a file open, after it is committed.
   // dead_temporaries() allows for this batch's own effects.
-  const bool may_revive = batch.range.after->as<Boundary>()->last_effect > job().journal.confirmed;
-  const std::unordered_set<Ino> dead =
-      may_revive ? std::unordered_set<Ino>() : dead_temporaries(batch.range, all_steps);
-  const std::vector<JournalStep> steps = without_repeats(std::move(all_steps), batch.spoiled);
+  if (batch.range.after->as<Boundary>()->last_effect > job().journal.confirmed)
+    draft.dead_temporaries.clear();
   Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id)};
   message.assumed_groups = assumed_groups(batch.groups_generation, batch.range);
   add_date(batch, steps, message);
-  const bool needs_hold = settle_guess_checks(batch.range);
+  const bool needs_hold = settle_guess_checks(batch.range, made());
   if (needs_hold && !warnings_.is_giving_way()) message.hold = hold_for(round_trip_);
   batch.hold_asked_at = hold_clock();
-  message.steps = encode_steps(steps, batch.spoiled, dead, message.date.has_value());
+  message.steps = draft.encoded ? std::move(*draft.encoded)
+                                : encode_steps(steps, batch.spoiled, draft.dead_temporaries,
+                                               message.date.has_value());
   batch.flight = {.begun = batch.flight.begun,
                   .sent = read_clock(),
                   .steps = steps.size(),
@@ -329,6 +348,8 @@ void Pipeline::send(Pending& batch, std::vector<JournalStep> all_steps) {
   probe::batch_sending(batch.id, batch.range.boundary->at);
   parts_.send(std::move(message));
   if (needs_hold && warnings_.is_giving_way()) ask_for_narrow_hold(batch);
+  warnings_.note_steps(all_steps, parts_.account.processes);
+  checks_of(batch);
 }
 
 // A hold covers all the guesses of its batch. So those that need one follow in a batch of their
@@ -425,164 +446,10 @@ void Pipeline::confirm(Pending& batch) {
   }
   parts_.account.note_confirmed(batch.flight, read_clock());
   if (confirmation.awaits_clones) last_close_ = batch.range.boundary->at;
+  if (batch.is_all_out && lingering.empty()) made_early_ = batch.range.boundary->at;
   parts_.releaser.release(batch.range, [this, lingering = std::move(lingering)] {
     for (const pid_t pid : lingering) parts_.checkpoints.await_dismissed(pid);
   });
-}
-
-void Pipeline::undo_failed_batch(const Pending& batch) {
-  const Time start = read_clock();
-  const std::vector<JournalStep> steps = without_repeats(steps_in(batch.range), batch.spoiled);
-  const JobLock lock;
-  const BatchRange unconfirmed = close_unconfirmed();
-  Blame blame = find_blame(batch.verdict, steps, batch.spoiled, steps_in(unconfirmed));
-  if (was_long_upload(batch, start) &&
-      std::ranges::count(blame.stale_facts, key_of_own_times()) > 0) {
-    dates_.note_narrow_link(start, round_trip_);
-    contention_.keep_contended(key_of_own_times(), start);
-  }
-  for (const Key fact : blame.stale_facts) {
-    warnings_.give_way(fact, start);
-    contention_.note_failure(fact, start, round_trip_);
-  }
-  for (const JournalStep& step : blame.wrong) {
-    if (!blame.stale_facts.empty() && step.guess &&
-        step.process->rollback_count >= kRollbacksUntilBackOff)
-      step.process->back_off_for = kBackOffFacts;
-  }
-  parts_.account.wrong_guesses += blame.wrong.size();
-  undo(unconfirmed, std::move(blame), start);
-}
-
-void Pipeline::redate_late_batch(const Pending& batch) {
-  const Time start = read_clock();
-  parts_.account.late_batches++;
-  Dates::Remedy remedy =
-      dates_.find_remedy(batch.verdict, without_repeats(steps_in(batch.range), batch.spoiled),
-                         was_long_upload(batch, start), round_trip_);
-  const JobLock lock;
-  const BatchRange unconfirmed = close_unconfirmed();
-  // What a command has done before Ctrl-C is saved, unless it would overwrite a later change.
-  const bool has_dead =
-      blame_the_killed(remedy.blame, batch.verdict.was_overtaken() ? 0 : kKeySignals);
-  for (Pending& survivor : pending_) {
-    if (has_dead && !survivor.alive_at && survivor.date.epoch) survivor.alive_at = survivor.date;
-    if (survivor.date.epoch && remedy.date.epoch)
-      survivor.date = later_of(survivor.date, remedy.date);
-    if (survivor.range.after->at < job().looks.undated_through)
-      survivor.dated_through = std::min(survivor.dated_through, remedy.dated_through);
-    if (!has_dead)
-      survivor.alive_at = survivor.dated_through == UINT64_MAX ? std::nullopt : batch.verdict.clock;
-  }
-  if (dates_.is_link_narrow()) contention_.keep_contended(key_of_own_times(), start);
-  if (remedy.goes_unguarded) pending_.front().alive_at.reset();
-  if (remedy.blame.wrong.empty()) return unsend();
-  parts_.account.wrong_guesses += remedy.blame.wrong.size();
-  undo(unconfirmed, std::move(remedy.blame), start);
-}
-
-void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
-  const Time start = read_clock();
-  Output& failed = *outcome.failed;
-  Blame blame{.wrong = {{.at = failed.at, .process = failed.process}},
-              .causes = {{outcome.path.empty() ? describe_target(failed) : outcome.path,
-                          outcome.error == ESTALE
-                              ? "was changed"
-                              : std::string("was refused: ") + std::strerror(outcome.error)}}};
-  if (failed.action == Output::Action::lock_local)
-    contention_.note_failure(key_of_locks(as_local_change(failed)->mutation.ino), start,
-                             round_trip_);
-  const JobLock lock;
-  failed.process->effects_to_wait_for = std::min(outcome.group_size, kMostEffectsToWaitFor);
-  save_passed_changes();
-  parts_.account.wrong_guesses++;
-  undo(close_unconfirmed(), std::move(blame), start);
-}
-
-// In a run that waited, their processes would be blocked in a write and the others would go on. So
-// they go back and wait by themselves, out of the queue. False if there are none.
-bool Pipeline::undo_changes_behind_backlog(const Pending& batch) {
-  if (!job().streams.has_backlog() || failed_effect_) return false;
-  const Time start = read_clock();
-  const std::vector<JournalStep> steps = steps_in(batch.range);
-  const JobLock lock;
-  Blame blame{.causes = {{"the job's output", "was not taken by its reader"}}};
-  for (const JournalStep& step : steps) {
-    if (step.change && step.change->is_guess && job().streams.holds_up(step.change->streamed))
-      blame.wrong.push_back({.at = step.at, .process = step.process});
-  }
-  if (blame.wrong.empty()) return false;
-  undo(close_unconfirmed(), std::move(blame), start);
-  return true;
-}
-
-// Some guesses are for the supervisor to check, before their batch is sent.
-bool Pipeline::is_found_wrong(Pending& batch) {
-  if (!batch.wrong_at_home) {
-    batch.wrong_at_home = repeat_looks_after_output(batch.range);
-    warnings_.find_wrong(batch.range, *batch.wrong_at_home);
-  }
-  return !batch.wrong_at_home->wrong.empty();
-}
-
-// False if it has not been found wrong.
-bool Pipeline::undo_unsent_batch(const Pending& batch) {
-  if (!batch.wrong_at_home || batch.wrong_at_home->wrong.empty() || failed_effect_) return false;
-  const Time start = read_clock();
-  const JobLock lock;
-  undo(close_unconfirmed(), *batch.wrong_at_home, start);
-  return true;
-}
-
-void Pipeline::undo_changes_of_the_dead() {
-  parts_.dying.lift_fence();
-  const JobLock lock;
-  cancel(parts_.dying.blame_the_dead(steps_in(close_unconfirmed())));
-}
-
-// A rollback lays the unsaved changes over the cache again, which has these already.
-void Pipeline::save_passed_changes() {
-  for (Pending& batch : pending_) {
-    if (batch.state != Pending::State::passed) return;
-    Confirmation confirmation{.append_ends = batch.verdict.append_ends};
-    for_each_record(*batch.range.after, *batch.range.boundary,
-                    [&](Record& record) REQUIRES_JOB_LOCK {
-                      if (record.as<Change>()) run::confirm(record, confirmation);
-                    });
-    for (const Inode& inode : std::exchange(batch.verdict.inodes, {})) job().overlay.confirm(inode);
-  }
-}
-
-BatchRange Pipeline::close_unconfirmed() {
-  collect(job().journal.close_batch().at);
-  return {pending_.front().range.after, last_boundary_};
-}
-
-void Pipeline::undo(const BatchRange& unconfirmed, Blame blame, Time start) {
-  const DyingProcesses::Undoing undoing(parts_.dying);
-  const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints,
-                                     [&](pid_t pid) { undoing.may_wait_for(pid); });
-  parts_.redo.note_rollback();
-  parts_.account.add({start, read_clock(), processes, std::move(blame.causes)});
-  unsend();
-}
-
-void Pipeline::unsend() {
-  for (Pending& batch : pending_) batch.hold_id = 0;
-  for (sent_ = 0; sent_ < pending_.size() && pending_[sent_].state == Pending::State::passed;)
-    sent_++;
-  for (size_t i = sent_; i < pending_.size(); i++) {
-    Pending& survivor = pending_[i];
-    survivor = {.range = survivor.range,
-                .date = survivor.date,
-                .groups_generation = survivor.groups_generation,
-                .dated_through = survivor.dated_through,
-                .alive_at = survivor.alive_at,
-                .may_be_spoiled = false,
-                .guesses = survivor.guesses};
-  }
-  unanswered_id_ = 0;
-  has_failed_batch_ = false;
 }
 
 uint64_t Pipeline::open_guesses() const {

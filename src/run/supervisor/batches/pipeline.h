@@ -5,10 +5,11 @@
 //                  -> failed -> (rollback) -> unsent
 //                  -> failed for being late -> (its looks are repeated) -> unsent
 //
-// A batch with a barrier is not sent until the effects that it follows from have been made and
-// released. Only the oldest batch ever leads to a rollback, so none runs while an effect is being
-// made. One for a failed effect first waits for the verdicts on all that has been sent, since it
-// must know which changes the server has committed.
+// A batch with a barrier is not sent until the effects that it follows from have been made. Such
+// turns follow one another, so whatever can be done for one is done while the one before is on its
+// way: see Draft. Only the oldest batch ever leads to a rollback, so none runs while an effect is
+// being made. One for a failed effect first waits for the verdicts on all that has been sent, since
+// it must know which changes the server has committed.
 #pragma once
 
 #include <deque>
@@ -76,6 +77,15 @@ class Pipeline {
   Warnings& warnings() { return warnings_; }
 
  private:
+  // What can be worked out of a batch as soon as it is closed. A rollback makes it void.
+  struct Draft {
+    std::vector<JournalStep> all_steps;
+    std::vector<JournalStep> steps;  // without repeats
+    std::unordered_set<Ino> dead_temporaries;
+    std::optional<std::string> encoded;  // unless that depends on when it is sent
+    LookRepeater looks_after_output;
+  };
+
   struct Pending {
     enum class State : uint8_t { unsent, sent, passed, failed };
 
@@ -94,8 +104,11 @@ class Pipeline {
     Time hold_asked_at = 0, held_until = 0;  // see rechecks.h
     uint64_t hold_id = 0;                    // see ask_for_narrow_hold(); 0 once that is answered
     bool rechecks_alone = false;
+    bool is_all_out = false;             // see Releaser::Outcome
     bool was_given_back = false;         // by the daemon, since it needs one of `down_alone_`
     std::optional<Blame> wrong_at_home;  // see is_found_wrong()
+    std::optional<Draft> draft;
+    std::shared_ptr<LookRepeater> checks;  // void likewise
     Verdict verdict;
     Account::Flight flight;
   };
@@ -110,10 +123,14 @@ class Pipeline {
   }
 
   void collect(Position boundary);
+  Position made() const { return std::max<Position>(job().journal.released, made_early_); }
+  bool awaits_effects(const BatchRange& range) const;
+  Draft& draft_of(Pending& batch);
+  static const std::shared_ptr<LookRepeater>& checks_of(Pending& batch);
   void send_ready();
   void send_marks();
   bool may_overtake_temporaries(Pending& batch, const std::vector<JournalStep>& steps);
-  void send(Pending& batch, std::vector<JournalStep> all_steps);
+  void send(Pending& batch);
   void add_date(const Pending& batch, const std::vector<JournalStep>& steps, Batch& message);
   void ask_for_narrow_hold(Pending& batch);
   void judge_narrow_hold(Pending& batch, const Verdict& verdict);
@@ -122,7 +139,7 @@ class Pipeline {
   void probe_link(VolumeId volume);
   const BufferedGuess* choose_to_spoil(const std::vector<JournalStep>& all_steps);
   bool advance_oldest();
-  bool attempt_effects(const Pending& batch);
+  bool attempt_effects(Pending& batch);
   bool send_recheck();
   void judge_recheck(const Verdict& verdict);
   void confirm(Pending& batch);
@@ -149,6 +166,7 @@ class Pipeline {
   bool is_held_back_ = false;
   std::vector<VolumeId> down_alone_;
   Position last_close_ = 0;  // ends the last confirmed batch that has a record_visible_close()
+  Position made_early_ = 0;  // ends the last whose effects were all out as it was confirmed
   bool has_failed_batch_ = false;
   bool is_attempting_ = false;  // the oldest batch's effects
   std::optional<Releaser::Outcome> failed_effect_;

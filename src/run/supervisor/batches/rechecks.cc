@@ -6,13 +6,13 @@
 
 namespace ahead::run {
 
-bool settle_guess_checks(const BatchRange& range) {
+bool settle_guess_checks(const BatchRange& range, Position made) {
   if (range.boundary->as<Boundary>()->last_effect <= range.after->at) return false;
   bool any = false;
   for_each_record(*range.after, *range.boundary, [&](Record& record) {
     Output* const check = record.as<Output>();
     if (!check || check->guesses_follow == 0) return;
-    if (check->guesses_follow <= job().journal.released) check->guesses_follow = 0;
+    if (check->guesses_follow <= made) check->guesses_follow = 0;
     any |= check->guesses_follow != 0;
   });
   return any;

@@ -26,9 +26,9 @@ inline Time end_of_hold(Time sent, const Verdict& verdict) {
   return sent + verdict.held - verdict.held / 1000;
 }
 
-// For a batch that is about to be sent. Checks whose effects have been made by now are done with.
+// For a batch that is about to be sent. Checks whose effects lie up to `made` are done with.
 // Returns whether there are others.
-bool settle_guess_checks(const BatchRange& range);
+bool settle_guess_checks(const BatchRange& range, Position made);
 
 // The guesses that follow a check which is not done with, at `from` or later.
 std::vector<JournalStep> checked_guesses(const BatchRange& range, Position from = 0);

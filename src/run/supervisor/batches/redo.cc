@@ -65,13 +65,13 @@ RedoChange describe(const LocalChange& change) {
 
 }  // namespace
 
-bool Redo::write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume) {
+bool Redo::write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume, Position made) {
   if (!log_ || has_failed_) return !has_failed_;
   trim();
   // A late batch is sent again after those behind it have been written down. If it passes and they
   // do not, their changes must not be made: one may remove a file whose copy they were to save.
   written_through_ = std::min(written_through_, unconfirmed.boundary->at);
-  RedoFrame frame{batch, volume, written_through_, job().journal.released};
+  RedoFrame frame{batch, volume, written_through_, made};
   std::vector<const LocalChange*> changes = overtaken_changes(unconfirmed, written_through_);
   written_through_ = unconfirmed.boundary->at;
   if (changes.empty() && log_->is_empty()) return true;

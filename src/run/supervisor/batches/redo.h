@@ -20,7 +20,8 @@ class Redo {
   }
   // Before such a batch is sent. `unconfirmed` ends with it. False once the disk has been too full
   // for the log. No change that the job makes from then on is overtaken.
-  bool write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume);
+  // Outside effects have been made up to `made`.
+  bool write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume, Position made);
   void measure_room() const;
   void note_confirmed(const BatchRange& range);
   void note_rollback();

@@ -27,11 +27,17 @@ void note_real_change_times(const std::vector<Record*>& records) {
   }
 }
 
+// No outsider can tell when such an effect is made: see temp_guard.h.
+bool is_in_guarded_folder(Output& output) {
+  const LocalChange* const change = as_local_change(output);
+  return change && change->is_overtaken;
+}
+
 }  // namespace
 
-void Releaser::attempt(BatchRange range, Time held_until) {
-  worker_.post([this, range, held_until] {
-    const Outcome outcome = make_effects(range, held_until);
+void Releaser::attempt(BatchRange range, Time held_until, std::shared_ptr<LookRepeater> checks) {
+  worker_.post([this, range, held_until, checks = std::move(checks)] {
+    const Outcome outcome = make_effects(range, held_until, *checks);
     {
       const std::lock_guard lock(mutex_);
       AHEAD_CHECK(!outcome_);
@@ -51,7 +57,8 @@ void Releaser::release(BatchRange range, std::function<void()> await_lingering) 
   worker_.post([this, range, await_lingering = std::move(await_lingering)] {
     await_lingering();
     close_unused_writer_files(range.boundary->at);
-    const Outcome outcome = make_effects(range);
+    LookRepeater no_checks;
+    const Outcome outcome = make_effects(range, 0, no_checks);
     AHEAD_CHECK(!outcome.failed);
     made_.push_back(range);
     // Saving takes a round trip, which the batches that have queued meanwhile can share.
@@ -73,12 +80,17 @@ void Releaser::tend_channels() {
   });
 }
 
-Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_until) {
+Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_until,
+                                         LookRepeater& checks) {
   std::vector<Output*> outputs;
   std::map<Position, std::vector<Output*>> groups;
+  bool has_other_streams = false;  // whose peers see them closed as the batch is retired
   for_each_record(*range.after, *range.boundary, [&](Record& record) {
     auto* output = record.as<Output>();
-    if (!output || output->is_made) return;
+    if (!output) return;
+    const Sink* sink = output->sink;
+    has_other_streams |= sink && sink->kind == Sink::Kind::stream && !sink->is_standard;
+    if (output->is_made) return;
     AHEAD_CHECK(!output->sink || output->sink->fd >= 0);
     outputs.push_back(output);
     if (output->group) groups[output->group].push_back(output);
@@ -90,11 +102,7 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     channels_.tend(next == groups.end() ? range.boundary->at : next->first - 1);
   };
   tend_up_to_group_after(0);
-  LookRepeater repeater;
-  if (std::ranges::count(outputs, Risk::check, &Output::risk) > 0) {
-    const JobLock lock;
-    repeater.take_checked(range);
-  }
+  checks.forget_answers();
   Outcome outcome;
   for (Output* output : outputs) {
     const bool is_first_of_group = output->group == output->at;
@@ -102,12 +110,12 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     if (error == 0) error = outside_.make(*output);
     if (output->risk != Risk::check) {
       // The next check's looks may follow this, if only a line that an outsider has missed.
-      repeater.forget_answers();
+      if (!is_in_guarded_folder(*output)) checks.forget_answers();
     } else if (output->guesses_follow && hold_clock() >= held_until) {
       outcome = {.failed = output, .needs_recheck = true};
       break;
-    } else if (const LookRepeater::Entry* changed = repeater.repeat(output->at)) {
-      outcome = {output, ESTALE, 1, changed->path};
+    } else if (const Look* changed = checks.repeat(output->at)) {
+      outcome = {output, ESTALE, 1, std::string(changed->path())};
       break;
     }
     if (error != 0 && is_first_of_group) {
@@ -119,6 +127,8 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     if (is_first_of_group && channels_.has_fifos()) tend_up_to_group_after(output->at);
   }
   outside_.flush();
+  outcome.is_all_out =
+      !outcome.failed && !outside_.has_unsaved() && !channels_.has_fifos() && !has_other_streams;
   return outcome;
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/fd.h"
 #include "run/supervisor/batches/draft.h"
+#include "run/supervisor/batches/look_repeater.h"
 #include "run/supervisor/output/channels.h"
 #include "run/supervisor/output/outside.h"
 #include "run/supervisor/output/worker.h"
@@ -32,13 +33,15 @@ class Releaser {
     size_t group_size = 0;
     std::string path;            // of the look that came out otherwise, if it was a check
     bool needs_recheck = false;  // it has not failed yet, but its hold has run out
+    // Outsiders will see nothing more of the batch when it is released, so no barrier need wait.
+    bool is_all_out = false;
   };
 
   Releaser(Outside& outside, Events events) : outside_(outside), events_(std::move(events)) {}
 
   // Makes the batch's effects up to the first that fails. After the rollback, another attempt goes
   // on from there. There is one at a time. The servers keep its guesses true until `held_until`.
-  void attempt(BatchRange range, Time held_until);
+  void attempt(BatchRange range, Time held_until, std::shared_ptr<LookRepeater> checks);
   std::optional<Outcome> take_outcome();
 
   // It first waits for the killed checkpoints that must be gone.
@@ -52,7 +55,7 @@ class Releaser {
   int command_status() const REQUIRES_JOB_LOCK { return command_status_; }
 
  private:
-  Outcome make_effects(const BatchRange& range, Time held_until = 0);
+  Outcome make_effects(const BatchRange& range, Time held_until, LookRepeater& checks);
   void retire(const BatchRange& range);
 
   Outside& outside_;
