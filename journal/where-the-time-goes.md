@@ -1,0 +1,71 @@
+# Where the main job's time goes
+
+**The question.** What is the least time that a full build could take, where does the rest go, and what should be made faster first?
+
+**Method.** `bench/where_time_goes.py` on a quiet virtual machine of 32 cores (AMD EPYC), which also ran the three servers and the 60 ms, 1 Gbit/s link. The work is a warm, full `make -j32` of a generated chip
+workspace of 60,000 files: 2,302 commands in 100 blocks, which print 2.1 MB. Each build alternates with one on local disk, and its output and files are compared. The "machines" are the 32 cores, and the requests are batches and turns.
+Phases come from the results' modification times, the cores' shares from `/proc/stat`, waits from `--stats`, and turns from `--trace`. A *turn* is a batch's *flight* to its verdict, and the *gap* until the next is sent.
+
+## The limits
+
+| | Seconds | How it was counted |
+|---|---|---|
+| Local disk | 3.8 to 4.2 | Measured. Its 103 core-seconds would take 3.2 s on 32 cores, but the link at the end is serial |
+| `ahead shell` | 4.2 | Local disk's 4.1, and one commit |
+| `ahead run` | 5.0 | A line may show only once the change before it is saved, so each of 32 slots takes a turn for each command: 72 turns of 62 ms ([turns](turns.md)). The serial link adds 0.5 s |
+
+## Before: the table that we chose by
+
+The programs are those of 84eb8382. The column under `ahead run` has the old wait for room. One or two builds each.
+
+| | Local disk | `ahead shell` | `ahead run`, terminal |
+|---|---|---|---|
+| Seconds; over the limit | 4.02, 4.19 | 5.58, 6.11; 1.4 | 17.0; 3.4 |
+| First object, s | 0.17 | 0.28 | 0.32 |
+| Objects: 50%, 90%, last | 1.80, 3.12, 3.58 | 2.62, 4.43, 4.91 | 6.7, 13.6, 15.4 |
+| Blocks' archives: 50%, 90%, last | 2.23, 3.37, 3.61 | 3.11, 4.72, 4.95 | 9.6, 15.5, 16.2 |
+| Linked and checked; saving after that | 4.09 | 5.70; 0.13 | 16.9; 0.07 |
+| Up to 90% of the objects, core-seconds: user; system | 63; 28 | 75; 44 | 77; 55 |
+| ... waiting for disk | 0.1 | 1.0 | 0.9 |
+| ... idle; of that with no thread ready to run | 6; 1 | 19; 10 | 299; 281 |
+| Sending, at the link's rate, s | | 0.03 | 0.03 |
+| Supervisor; servers, core-seconds | | 2.1; 4.7 | 2.8; 9.3 |
+| Processes waited, s | | 13.8 for the job's lock | 282 for room in the terminal, 55 for a turn, 5.5 for the lock |
+| Turns; forks | | 0; 10,100 | 194; 16,600 |
+| Flight, ms: typical; slowest 1% | | 101; 217 | 73; 89 |
+| Gap, ms: typical; slowest 1% | | | 8; 24 |
+
+**Why the last were last.** They had more work, and waited for others. 100 blocks on 32 slots make a fourth round of four blocks, on local disk too. The link then runs alone: 0.48 s on local disk, and 0.75 s in a job.
+No core was slower, and nothing failed.
+
+**What we chose.** Under `ahead run` the cores mostly waited, so we changed how a build's processes coordinate: [lines-and-turns](lines-and-turns.md). In the shell they were busy, with 28 core-seconds more to do, and the idle time that is ours is nearly all sleep on the job's lock.
+
+## In the shell: what was tried
+
+Two builds each, unless a row has one figure. Local disk took 3.8 to 4.2 s. Nothing here is a gain.
+
+| | Seconds | System, core-s | Forks | So |
+|---|---|---|---|---|
+| As it is | 5.15, 5.29, 5.41 | 48 to 50 | 10,000 to 10,300 | |
+| Huge pages for large anonymous mappings of programs that have had a large heap | 5.33, 5.57 | 47 | 9,800 | Not kept |
+| ... and for their `brk` heap | 5.19, 5.44 | 46 | 10,300 | Not kept. It gained 7% of the processor time on 7 cores, and here nothing. It would also have to imitate `brk` |
+| Without `zygotes` (local disk 4.1 in this and the next two) | 5.57, 5.60 | 53 | 16,300 | Kept: they spare 6,000 forks, though the clock cannot tell |
+| Without `while-idle` and `before-growing` | 5.53, 5.80 | 51 | 10,100 | Nothing changes here. They are for serial scripts and large linkers, which were not timed, so they stay |
+| Without `spare-spawns` and `hang-back` | 6.10, 6.36 | 59 | 20,400 | Kept. The earlier finding that they are noise was wrong at this size |
+| Without `huge-pages` | 6.41 | 57 | 10,200 | Kept |
+
+The policies were not measured with 5,000 processes.
+
+**Who holds the job's lock.** A trial build summed the holds of over 50 µs by their place in the code. They came to 0.19 s in a build that slept 3.9 s on the lock, and to 0.61 and 0.68 s in two that slept 18 to 20 s.
+So a second of holding costs about 30 of sleep, and short holds do not matter.
+
+- **The stall in mid-build** is 170 to 200 ms under the lock, at a different place each time: a write to a pipe, to a local file or to the share. Each of those takes new room in the job's memory.
+- **The supervisor** holds it for 70 to 100 ms in a build, to confirm and to free batches. That is about 3 core-seconds of sleep.
+
+**`cat | cksum`** still takes two checkpoints for each pipeful, about 3,000 forks, which we estimate at 1% of the processor time. The writer needs one so that a wrong guess does not take back bytes that the reader has had. The reader needs one because
+the writer has relied on the room that its reads made. We found no way to drop either that leaves a slow reader alone.
+
+**One table for `/usr`** was not built. Most of what repeating those looks cost the supervisor was copying them, which is gone.
+
+**The no-op build's rise from 1.12 to 1.19** was not found. With 4 blocks on a busy machine, twelve builds each, 989d9ddd and these programs make the same 7 forks and no guess, and start as fast (16 to 20 ms at best).
+At full size it took 0.70 and 0.72 s against 0.62 and 0.65. The rise is 40 ms, which is less than one round trip, so count first how often such a build ends with a guess that no lease covers.
