@@ -262,7 +262,8 @@ void Process::send(int signal) {
 }
 
 SavedState Process::save() const {
-  return {anchor, antecedents.streamed, runs, limits, dispositions, sent_child_signals, adopts_orphans};
+  return {anchor,       antecedents.streamed, runs,          limits,
+          dispositions, sent_child_signals,   adopts_orphans};
 }
 
 // `sent_child_signals` never falls: Checkpoints::resume() makes news of the difference.
