@@ -1,5 +1,5 @@
 # For `promtool test rules`: each alert fires on its trouble, and none on a healthy cluster.
-rule_files: [../../packaging/monitoring/alerts.yml]
+rule_files: [../../../packaging/monitoring/alerts.yml]
 evaluation_interval: 1m
 tests:
   - name: healthy
