@@ -554,6 +554,7 @@ void Engine::stop() {
   cache_.index().lease_table().has_stopped = true;
   close_reports_.stop();
   read_leases_.stop();
+  if (!owner_.empty()) note_losses_before_stop();
   router_.stop({EIO, "the client is stopping"});
   if (!owner_.empty()) save();
 }

@@ -104,6 +104,7 @@ class Engine {
   void resume_closes();
   void note_receipts(const Batch& batch, const Judgement& judgement);
   void leave_note_of_losses(const Promotion& promotion);
+  void note_losses_before_stop();
   void report_losses();
   void tell_of_closes(const std::vector<ClosedFile>& files, bool are_by_jobs);
   void tell_of_names(const Facts& facts) const;
@@ -121,6 +122,7 @@ class Engine {
   std::optional<Losses> unreported_ = load_note_of_losses(config_);
   const bool follows_a_loss_ = unreported_.has_value();
   Receipts receipts_;
+  bool has_noted_losses_ = false;
   Cache& cache_;
   const std::function<void()> on_news_;
   ClusterId cluster_{};

@@ -3,6 +3,13 @@
 #include "client/daemon/engine.h"
 
 namespace ahead::client {
+namespace {
+
+// For which this process starts afresh. A shared host's other clients may not have heard of it yet.
+std::mutex promotion_mutex;
+std::optional<Promotion> promotion_of_process;
+
+}  // namespace
 
 void Engine::note_receipts(const Batch& batch, const Judgement& judgement) {
   const Verdict& verdict = judgement.verdict;
@@ -16,6 +23,9 @@ void Engine::note_receipts(const Batch& batch, const Judgement& judgement) {
 // The kernel, the jobs and the open files all know of versions that the new site will give to other
 // changes. A new run of the daemon is the one way that all of them are made to forget.
 void Engine::leave_note_of_losses(const Promotion& promotion) {
+  has_noted_losses_ = true;
+  if (const std::lock_guard lock(promotion_mutex); !promotion_of_process)
+    promotion_of_process = promotion;
   const Losses losses = receipts_.lacking_in(promotion, cache_.index());
   if (!losses.paths.empty())
     log_error("its saved changes to ", losses.paths.size(),
@@ -26,6 +36,18 @@ void Engine::leave_note_of_losses(const Promotion& promotion) {
   router_.stop({EIO,
                 "the standby has been promoted, and lacks changes that this client has seen: "
                 "restart the client"});
+}
+
+void Engine::note_losses_before_stop() {
+  std::unique_lock lock(promotion_mutex);
+  const std::optional<Promotion> promotion = promotion_of_process;
+  lock.unlock();
+  if (!promotion || has_noted_losses_ || promotion->site <= router_.site()) return;
+  for (const auto& [volume, points] : router_.seen()) {
+    for (const LogPoint& point : points) {
+      if (!promotion->has(volume, point.position)) return leave_note_of_losses(*promotion);
+    }
+  }
 }
 
 void Engine::report_losses() {

@@ -8,7 +8,9 @@
 namespace ahead::client {
 namespace {
 
-std::string path_of_note(const ClientConfig& config) { return config.notes_folder() + "/losses"; }
+std::string path_of_note(const ClientConfig& config) {
+  return config.notes_folder() + kNoteOfLosses;
+}
 
 }  // namespace
 

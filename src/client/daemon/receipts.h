@@ -32,6 +32,7 @@ class Receipts {
 };
 
 // A daemon that has seen lost changes starts afresh, and leaves this note for its next run.
+inline constexpr char kNoteOfLosses[] = "/losses";  // in ClientConfig::notes_folder()
 Status save_note_of_losses(const ClientConfig& config, const Losses& losses);
 std::optional<Losses> load_note_of_losses(const ClientConfig& config);
 void remove_note_of_losses(const ClientConfig& config);

@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/private_folder.h"
 #include "base/threads.h"
+#include "client/daemon/receipts.h"
 #include "client/fuse/caller/system_call.h"
 #include "wire/net/tls.h"
 #include "wire/trust/authority.h"
@@ -277,6 +278,13 @@ Status SharedHost::serve(MountState& own, const std::string& path) {
                 .end_holders = [this, &own] { revoked_users_->sweep_now(own); }});
   AHEAD_TRY(listen_at(job_acceptor_, address_in(folder_, kSocketName), 0666));
   asio::post(io_, [this] { accept_jobs(); });
+  // A user's client tells a promoted site what it lacks, and that user may not be back for days.
+  const auto uids = list_folder(config_.folder + "/users");
+  for (const std::string& name : uids ? *uids : std::vector<std::string>()) {
+    const auto uid = static_cast<uid_t>(std::strtoul(name.c_str(), nullptr, 10));
+    if (::access((folder_of(config_, uid) + kNoteOfLosses).c_str(), F_OK) == 0)
+      asio::post(io_, [this, uid] { std::ignore = try_find({.uid = uid}); });
+  }
   return {};
 }
 
