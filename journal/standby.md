@@ -51,11 +51,27 @@ A client's link prefers the higher epoch, and a new group's epochs begin low. Th
 We thought that executing itself again was enough. But the first run of the drill failed on a `chdir` that met the dead mount in between. The old FUSE connection now stays open across `execve`, and calls by path wait there.
 They get `ESTALE` once the new mount is in place, which makes Linux resolve the path again.
 
+On a shared host the first test showed that nobody named a user's losses until that user came back, since a user's client starts at their first call. The next run now starts those that have left a note.
+The other users' clients, which may not have heard of the promotion when the daemon stops, leave their notes too.
+
 A client counts as having seen whatever its answers' log points cover, so one that did anything in a busy volume after the cut starts afresh, even if none of its own files changed.
 
 ## Figures
 
-In the drill, a job writes to two groups in turn, 30 ms from the standby. One of the standby's groups is killed, and the main site is wiped 2 s later. On a busy machine, work went on 3 s after the command began.
+In the drill, a job writes to two groups in turn, 30 ms from the standby. One of the standby's groups is killed, and the main site is wiped 2 s later. Nothing was lost from before that group was killed, and work went on 3 s after the command began.
+
+All these figures are single runs on a machine that was compiling at a load of about 200, with both sites and the clients on it. They show that the mechanism keeps up, and are no benchmark.
+
+| Case, with 30 ms between the sites | Worst lag | Promotion |
+|---|---|---|
+| Three servers at each site, 50,000 operations a second from 200 clients, two runs | 1.1 s, 1.1 s | 1.4 s, 1.8 s |
+| One writer at 102 MiB/s for 1.5 GB, over 1 Gbit/s between the sites; one request for log at a time | 7.4 s | |
+| The same at 97 MiB/s, with two requests at once, and not confined to four cores | 1.8 s | |
+
+With one request of 16 MiB at a time, the link rested for a round trip and for the server's work on each, which is about a quarter of the time. A second request cannot name the entry at which the first will end,
+so a request now counts bytes from a point, and its parts may begin or end within an entry. That also carries an entry that is larger than a message.
+
+**Not measured:** 200,000 operations a second, a writer at the disk's rate, and the main site's slowest 1% with the standby up and down. `./dev bench standby-load standby-writer` runs those, and needs a quiet machine.
 
 ## What is not built
 
@@ -67,4 +83,4 @@ In the drill, a job writes to two groups in turn, 30 ms from the standby. One of
 - **A move without a second copy.** The old group stops feeding a volume as soon as it has moved, so the standby often misses the last entries and copies the volume again. No cut is complete meanwhile.
 - **Receipts on disk.** A daemon that is restarted before it hears of the promotion names nothing.
 - **Replacing one server of the standby** at another address. It takes `standby remove`, and a full copy.
-- The recorder of `./dev history` knows nothing of sites. No test has a shared host, a gateway or a client of an earlier release during a promotion, a full disk at the standby, or a power cut there.
+- The recorder of `./dev history` knows nothing of sites. No test has a gateway or a client of an earlier release during a promotion, a full disk at the standby, or a power cut there.

@@ -14,15 +14,23 @@ Result<cluster::LogPart> read_log_part(const cluster::GetLog& get, const Lineage
   if (get.after.position > last) return cluster::LogPart{};
   if (lineage.point_at(get.after.position) != get.after)
     return Error{ESTALE, "the volume has lost changes that this copy has"};
-  const size_t bytes = std::clamp<size_t>(get.bytes, 1, kMostLogPartBytes);
-  auto entries = read(get.after.position, get.offset > 0 ? 1 : bytes);
-  AHEAD_TRY(entries);
-  cluster::LogPart part{std::move(*entries)};
-  // One entry can be larger than a message, or take too long on a narrow link.
-  if (!part.entries.empty() && (get.offset > 0 || part.entries[0].size() > bytes)) {
-    if (get.offset >= part.entries[0].size()) return Error{EINVAL, "a malformed request"};
-    part.is_cut_short = part.entries[0].size() - get.offset > bytes;
-    part.entries = {part.entries[0].substr(get.offset, bytes)};
+  if (get.bytes > kMostLogPartBytes || get.offset > kMaxEntryBytes + kMostLogPartBytes)
+    return Error{EINVAL, "a malformed request"};
+  cluster::LogPart part;
+  size_t skip = get.offset, room = get.bytes;
+  for (Position at = get.after.position; room > 0 && at < last;) {
+    auto entries = read(at, skip + room);
+    if (!entries && part.entries.empty()) return entries.error();
+    if (!entries || entries->empty()) break;
+    at += entries->size();
+    for (std::string& entry : *entries) {
+      const size_t size = entry.size(), from = std::min(skip, size),
+                   taken = std::min(room, size - from);
+      skip -= from, room -= taken;
+      if (taken == 0) continue;
+      part.is_cut_short = from + taken < size;
+      part.entries.push_back(taken == size ? std::move(entry) : entry.substr(from, taken));
+    }
   }
   return part;
 }

@@ -139,24 +139,26 @@ TEST(OpenCuts, AStandbyThatIsFarBehindStillCompletesCuts) {
   }
 }
 
-TEST(LogPart, AnEntryThatIsLargerThanAPartComesInSlicesAndOnlyForItsOwnHistory) {
-  const std::vector<std::string> log = {"abcdefghij", "k"};
+TEST(LogPart, PartsOfAnySizeMakeUpTheEntriesAndComeOnlyForTheirOwnHistory) {
+  const std::vector<std::string> log = {"abcdefghij", "kl", "mnop", "qrs"};
   const LineageRow lineage{{{TermId{7}, 1}}};
-  const auto get = [&](LogPoint after, uint64_t offset) {
-    return read_log_part({after, offset, 4}, lineage, log.size(), [&](Position at, size_t) {
-      return Result(std::vector(log.begin() + std::ptrdiff_t(at), log.end()));
-    });
+  const auto get = [&](LogPoint after, uint64_t offset, uint64_t bytes) {
+    return read_log_part({after, offset, bytes}, lineage, log.size(),
+                         [&](Position at, size_t) { return Result(std::vector{log[at]}); });
   };
-  std::string whole;
-  for (bool goes_on = true; goes_on;) {
-    const auto part = get({}, whole.size());
-    ASSERT_EQ(part->entries.size(), 1);
-    whole += part->entries[0];
-    goes_on = part->is_cut_short;
+  for (uint64_t bytes = 1; bytes < 25; bytes++) {
+    std::vector<std::string> got;
+    bool goes_on = false;
+    for (uint64_t offset = 0; offset < 25; offset += bytes) {
+      const auto part = get({}, offset, bytes);
+      for (const std::string& piece : part->entries)
+        (std::exchange(goes_on, false) ? got.back() : got.emplace_back()) += piece;
+      goes_on = part->is_cut_short;
+    }
+    EXPECT_EQ(got, log) << bytes;
   }
-  EXPECT_EQ(whole, log[0]);
-  EXPECT_EQ(get({TermId{7}, 1}, 0)->entries, std::vector<std::string>{"k"});
-  EXPECT_EQ(get({TermId{8}, 1}, 0).error().code, ESTALE);
+  EXPECT_EQ(get({TermId{7}, 3}, 0, 9)->entries, std::vector<std::string>{"qrs"});
+  EXPECT_EQ(get({TermId{8}, 3}, 0, 9).error().code, ESTALE);
 }
 
 }  // namespace

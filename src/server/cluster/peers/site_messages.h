@@ -90,17 +90,17 @@ struct AskCut {
 
 struct LogPart {
   std::vector<std::string> entries;
-  bool is_cut_short = false;  // there is one, and it goes on
+  bool is_cut_short = false;  // the last goes on in the next part
 
   AHEAD_FIELDS(entries, is_cut_short)
 };
 
-// For feed_of() a volume, at either site: about `bytes` of the entries that follow `after`, or none
+// For feed_of() a volume, at either site: `bytes` of the entries that follow `after`, or fewer
 // if the server has no more. ESTALE if it no longer has them, or has another history.
 struct GetLog {
   using Answer = LogPart;
   LogPoint after;
-  uint64_t offset = 0;  // the asker has that much of the first
+  uint64_t offset = 0;  // the asker has that much of them, or has asked for it
   uint64_t bytes = 0;
 
   AHEAD_FIELDS(after, offset, bytes)

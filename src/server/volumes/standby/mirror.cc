@@ -12,7 +12,8 @@ using namespace cluster;
 
 constexpr std::string_view kCopyPrefix = "/copy-";
 constexpr size_t kLeastPartBytes = 64 * kKiB;
-// A part is as large as the link carries in kBrisk, since the link rests for a round trip after it.
+// A part is about what the link carries in kBrisk. While parts come full, two are asked for at
+// once, so that the link does not rest while the next question travels.
 constexpr auto kBrisk = 400ms, kPartPatience = 3000ms;
 // A source that has none of what a cut has for so long may be cut off from its own.
 constexpr auto kBarrenFor = 2s;
@@ -190,40 +191,33 @@ Status Mirror::follow(Caller& caller, const std::string& source, Store&, std::st
   if (source.empty()) return Error{EHOSTDOWN, "no server that has it answers"};
   const std::shared_ptr<Copy> copy = current();
   const Clock::time_point began = Clock::now();
-  Clock::time_point asked_at = began, had_all_at = began, fruitful_at;
+  Clock::time_point had_all_at = began, fruitful_at;
   std::string begun;  // of an entry that comes in several parts
+  std::deque<Asked> asked;
   const auto ask = [&](const LogPoint& after) {
-    asked_at = Clock::now();
-    return caller.ask(source, GetLog{after, begun.size(), part_bytes_});
+    const size_t offset = begun.size() + (asked.empty() ? 0 : asked.front().bytes);
+    asked.push_back({caller.ask(source, GetLog{after, offset, part_bytes_}), part_bytes_});
   };
-  for (Pending<GetLog> pending = ask(copy->end()); !stop.stop_requested();) {
-    while (!pending.ready_within(50ms) && Clock::now() < asked_at + kPartPatience)
-      if (stop.stop_requested()) return {};
-    auto part = pending.wait({});
-    if (!part && part.error().code == ETIMEDOUT) {
-      caller.link_to(source)->hang_up();
-      part_bytes_ = std::max(part_bytes_ / 4, kLeastPartBytes);
-    }
+  for (ask(copy->end()); !stop.stop_requested();) {
+    auto part = await_part(asked.front(), stop);
+    if (!part && part.error().code == ETIMEDOUT) caller.link_to(source)->hang_up();
     AHEAD_TRY(part);
     if (!copy->store().latest().sound()) return Error{EIO, "its copy is damaged"};
     std::vector<std::string>& entries = part->entries;
     const size_t bytes = bytes_in(entries);
-    const bool is_full = bytes > part_bytes_ / 2;
-    if (is_full && Clock::now() < asked_at + kBrisk / 2)
-      part_bytes_ = std::min(2 * part_bytes_, kMostLogPartBytes);
-    if (Clock::now() > asked_at + 2 * kBrisk)
-      part_bytes_ = std::max(part_bytes_ / 2, kLeastPartBytes);
+    const bool is_full = bytes == asked.front().bytes;
+    asked.pop_front();
+    if (!is_full) asked.clear();  // the next would not begin where this one ends
     AHEAD_TRY(follower_.check_room(bytes));
     if (!entries.empty()) {
       fruitful_at = Clock::now();
       if (!begun.empty()) entries[0].insert(0, std::exchange(begun, {}));
-      if (part->is_cut_short) begun = std::move(std::exchange(entries, {})[0]);
+      if (part->is_cut_short) begun = std::move(entries.back()), entries.pop_back();
     }
     const auto end = copy->end_after(entries);
     AHEAD_TRY(end);
     // The link carries the next part while the disk takes this one.
-    const bool hurries = is_full || part->is_cut_short;
-    if (hurries) pending = ask(*end);
+    while (is_full && asked.size() < 2) ask(*end);
     AHEAD_TRY(copy->take(entries));
     say("");
     if (!entries.empty()) {
@@ -231,10 +225,10 @@ Status Mirror::follow(Caller& caller, const std::string& source, Store&, std::st
       has_news_ = true;
       changed_.notify_all();
     }
-    if (Clock::now() > began + kTryFirstSourceAfter && begun.empty()) {
+    if (Clock::now() > began + kTryFirstSourceAfter && (begun.empty() || !entries.empty())) {
       if (const auto all = sources(); !all.empty() && all.front() != source) return {};
     }
-    if (hurries) continue;
+    if (is_full) continue;
     // A busy volume is followed between cuts too, so that little is left when one comes.
     const bool is_busy = Clock::now() < fruitful_at + 1s;
     if (await_more_than(end->position, 0s, stop)) {
@@ -245,9 +239,22 @@ Status Mirror::follow(Caller& caller, const std::string& source, Store&, std::st
       await_more_than(end->position, is_busy ? 100ms : kIdleLook, stop);
       had_all_at = Clock::now();
     }
-    pending = ask(*end);
+    ask(*end);
   }
   return {};
+}
+
+Result<LogPart> Mirror::await_part(Asked& asked, const std::stop_token& stop) {
+  const Clock::time_point began = Clock::now();
+  while (!asked.part.ready_within(50ms) && Clock::now() < began + kPartPatience &&
+         !stop.stop_requested())
+    continue;
+  const Clock::duration waited = Clock::now() - began;
+  auto part = asked.part.wait({});
+  if (waited > 2 * kBrisk) part_bytes_ = std::max(part_bytes_ / (part ? 2 : 4), kLeastPartBytes);
+  if (part && bytes_in(part->entries) == part_bytes_ && waited < kBrisk / 2)
+    part_bytes_ = std::min(2 * part_bytes_, kMostLogPartBytes);
+  return part;
 }
 
 bool Mirror::await_more_than(Position last, Clock::duration patience, std::stop_token stop) {

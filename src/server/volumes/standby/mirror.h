@@ -51,6 +51,12 @@ class Mirror final : private Follower::Keeper {
   void note_verified() override;
   void say(const std::string& trouble) override;
 
+  struct Asked {
+    cluster::Pending<cluster::GetLog> part;
+    size_t bytes = 0;
+  };
+
+  Result<cluster::LogPart> await_part(Asked& asked, const std::stop_token& stop);
   // Returns whether a cut has more than `last`.
   bool await_more_than(Position last, Clock::duration patience, std::stop_token stop);
   void keep_applying(std::stop_token stop);
