@@ -54,4 +54,5 @@ The process now measures its own system time, and found 4 µs: a second for each
 **Wrong guesses.** That waiting would cost one round trip a step: it costs two, one for the read and one for the truncation, so waiting alone takes about 7 s. That the last batch's cost should set the next one's length:
 waits close many short batches in between, so the fork's own batch must be the long one. And 1 GiB with its page tables is just over half of the default cap, which closed every such batch at once.
 
-What stands in the way now is the copy itself: two forks at a second each. The price is that the job's output and saves lag by up to 2 s while such a process forks, unless somebody waits for them.
+What stands in the way now is the copy itself: two forks at a second each. Copying all pages at once with `MADV_POPULATE_WRITE` took 0.84 s against 1.09 in a trial of its own, too little to build.
+Later runs, two at a time on the same cores, took 4.9 to 7.3 s against 2.1 to 2.5. The price is that the job's output and saves lag by up to 2 s while such a process forks, unless somebody waits for them.

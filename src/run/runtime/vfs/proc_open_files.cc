@@ -42,8 +42,12 @@ long describe(const ProcName& name, const Descriptor& file, Path& path,
   if (const Pipe* pipe = file.shared ? file.shared->pipe : nullptr;
       pipe && pipe->kind == Pipe::Kind::pipe) {
     facts.inode = pipe->status.st_ino;
-    if (file.shared->kernel_fd >= 0)
-      set_path_of_text({.real_pid = job().settings.supervisor}, file.shared->kernel_fd, path);
+    // The real end may still be on its way to the supervisor, or its holder may just have fetched
+    // it.
+    if (file.shared->kernel_fd < 0)
+      return pipe->nature == Pipe::Nature::real ? kRestart
+                                                : need_progress(kReason, job().sinks.arrivals);
+    set_path_of_text({.real_pid = job().settings.supervisor}, file.shared->kernel_fd, path);
   }
   if (file.kind != Descriptor::Kind::pipe && !(state.flags & O_PATH)) state.flags |= kLargeFile;
   facts.flags = state.flags | (file.cloexec ? O_CLOEXEC : 0);
