@@ -110,10 +110,16 @@ std::string tool_folder_of(const std::string& folder) {
 std::string advice(const Account& account) {
   constexpr size_t kLeastTurns = 4, kMostFolders = 3;
   const Time lost = static_cast<Time>(account.barriers) * account.round_trip;
-  if (account.barriers < kLeastTurns || lost < (account.end - account.start) / 10) return {};
-  std::string text =
-      concat("ahead: the share waited ", account.barriers,
-             " times for local effects, a round trip each, ", spelled(lost), " in all\n");
+  Time waited = 0;
+  for (const auto& [reason, wait] : account.waits)
+    waited += reason.find("local") == reason.npos ? 0 : wait.total;
+  if (std::max(account.barriers < kLeastTurns ? 0 : lost, waited) <
+      (account.end - account.start) / 10)
+    return {};
+  std::string text = account.barriers == 0 ? ""
+                                           : concat("ahead: the share waited ", account.barriers,
+                                                    " times for local effects, a round trip each, ",
+                                                    spelled(lost), " in all\n");
   std::map<std::string, uint64_t> tools;
   uint64_t in_tmp = 0;
   for (const auto& [folder, count] : account.changed_folders) {

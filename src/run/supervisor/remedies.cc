@@ -113,6 +113,10 @@ std::string_view remedy_for_place(std::string_view reason, const Waits::Reason& 
                ? "outsiders can see /tmp: pass --private-tmp, or keep it in $TMPDIR"
                : "outsiders can see it: keep it on the share or in $TMPDIR";
   }
+  // The call that waits may be on the share, and the local file an earlier call's.
+  if (has("local"))
+    return "keep the job's local files in $TMPDIR or on the share, or see --private and "
+           "--private-tmp";
   if (subject.place == Place::standard_stream && (has("output") || has("writing outside")))
     return kRelayOutput;
   if (subject.place == Place::share && has("mapped"))

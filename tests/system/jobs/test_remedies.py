@@ -47,7 +47,8 @@ def test_output_between_changes(lab):
 
 
 def test_turns_for_files_in_tmp(lab):
-    office, script = lab.client("office", "20ms"), "for n in $(seq 20); do echo $n >{}/file; mkdir $$-$n; done"
+    office, script = lab.client("office", "60ms"), "for n in $(seq 20); do echo $n >{}/file; mkdir $$-$n; done"
+    (lab.scratch / "file").touch()
     assert "in /tmp, pass --private-tmp" in office.run(script.format(lab.scratch), "--explain").errors
     assert office.run(script.format("/tmp") + "; rm /tmp/file", "--private-tmp").stats["barriers"] == 0
 

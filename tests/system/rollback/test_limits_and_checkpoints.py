@@ -15,13 +15,16 @@ def test_a_process_under_a_limit_on_processor_time_runs_ahead(lab):
 
 @pytest.mark.parametrize("soft, hard, ending", [(2, 2, signal.SIGKILL), (2, 99, signal.SIGXCPU)], ids=["hard", "soft"])
 def test_the_time_before_a_rollback_counts_towards_the_limit(lab, soft, hard, ending):
-    """P1. The kernel starts the resumed checkpoint at zero, and would let it go on until 3.8 s."""
+    """P1. The kernel starts the resumed checkpoint at zero, and would give it two seconds more. Its limit goes by ticks,
+    which on a busy machine run well ahead of time.process_time()."""
     job = Stale(lab, guessing_python(lab, f"""import resource, time
 resource.setrlimit(resource.RLIMIT_CPU, ({soft}, {hard})), resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-while time.process_time() < 1.8: pass
+def used(): return time.clock_gettime(-8)
+while used() < 1.6: pass
 pause(), time.sleep(0.2)
 if "{OLD}" in open("header").read(): time.sleep(999)
-while time.process_time() < 3.7: pass
+start = used()
+while used() < start + 1.8: pass
 print("outlived")""")).heal(status=None)
     assert (job.status, job.output) == (-ending, "")
 
