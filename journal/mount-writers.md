@@ -10,7 +10,7 @@ so the remount succeeded, and the job's next `write` gave `EROFS`, which no run 
 | Each placeholder is a real writer | [Tried before](remainders-of-open-files.md): 60 µs more for each file, and `ENOTCONN` around a restart of the daemon. Checkpoints would keep them open, too |
 | The supervisor opens one when it next looks at the journal | Not built. A remount in between still succeeds under an open file |
 | Wait at each `open` for writing | Not built. A round trip for each output of a build |
-| **One real file for each mount, which the first writer opens and the supervisor keeps** | Chosen: `run/state/mount_writers.h` |
+| **One real file for each mount, which the supervisor opens while the first writer waits** | Chosen: `run/state/mount_writers.h` |
 
 **The count was there already.** We had thought that it needed a new count of open files across forks, kills and rollbacks. But a `Description` counts its holders through all three,
 so the processes that can write through a mount hold one. Its release leaves no writer stamp, or each compiler's close would have cost the one before it a checkpoint.
@@ -23,5 +23,8 @@ with no server and no lock. The file lies one level down, where a watch on the r
 **What it gives up.** A mount counts as busy from a guessed `open` until the last `close` is confirmed. So root can get `EBUSY` for an `open` that is later rolled back, or for a round trip after a colleague
 has seen what followed the `close`. That is a refusal which changes nothing, and `umount` gives it for any running job. Whoever hears of the `close` from the job itself finds the mount idle.
 Between a new daemon's mount and the job's rejoining it, a remount succeeds, as it does under the dead files of plain programs.
+So does one while the daemon has been stopped since before the job's first such `open`: that waits for half a second, and then runs ahead.
 
-**Wrong guesses of ours.** With one name for all jobs, a killed job did not end while the daemon was paused, since its look-up waited uninterruptibly for another job's. The first version forgot a file that is handed to a plain program, which changes its kind without being closed, and kept the mount busy until its process ended.
+**Wrong guesses of ours.** At first the writer opened the real file itself. A paused daemon then stopped a job that could have run ahead, and only `SIGKILL` ends a wait for FUSE.
+With one name for all jobs, a killed job did not end either, since its look-up waited uninterruptibly for another job's. And we forgot a file that is handed to a plain program,
+which changes its kind without being closed, and kept the mount busy until its process ended.

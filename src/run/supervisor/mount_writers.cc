@@ -1,9 +1,69 @@
 #include "run/supervisor/mount_writers.h"
 
 #include "base/fd.h"
+#include "base/log.h"
+#include "run/supervisor/output/worker.h"
 #include "run/supervisor/start/region.h"
+#include "wire/local/writer_file.h"
 
 namespace ahead::run {
+namespace {
+
+using RealFile = MountWriters::RealFile;
+
+// It is out of reach if another mount covers this one, or its daemon is away.
+RealFile open_real_file(ShareMount::Id id, Fd& file) {
+  const ShareMount& mount = job().mounts[id];
+  std::string path(mount.point);
+  struct statx top;
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT,
+              STATX_TYPE | STATX_MNT_ID, &top) < 0 ||
+      device_number(top.stx_dev_major, top.stx_dev_minor) != job().settings.device)
+    return RealFile::out_of_reach;
+  // After a restart of the daemon, no process may have read the new mount's id yet.
+  const bool is_covered = id == ShareMount::Id{} ? job().mounts.cover != ShareMounts::Cover::none
+                                                 : top.stx_mnt_id != mount.kernel_id;
+  if (is_covered) return RealFile::out_of_reach;
+  // A bind mount of a single file has no room for a hidden one, so that file itself is opened.
+  if (S_ISDIR(top.stx_mode)) path += concat("/", kWriterFolder, ::getpid(), "/", kWriterFile);
+  const int opened = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
+  if (opened < 0) return errno == EROFS ? RealFile::read_only : RealFile::out_of_reach;
+  file = Fd(opened);
+  return RealFile::open;
+}
+
+void finish_opening(ShareMount::Id mount, RealFile outcome, Fd& file) REQUIRES_JOB_LOCK {
+  MountWriters::Entry& entry = job().mount_writers[mount];
+  // It is no longer needed, or has been asked for again since.
+  if (entry.real_file != RealFile::opening) return;
+  entry.real_file = outcome;
+  file = Fd(entry.writers->kernel_fd.exchange(file.release()));
+  entry.writers->count_kernel_fd();
+  job().sinks.arrivals.notify();
+}
+
+}  // namespace
+
+void open_wanted_writer_files() {
+  if (!job().mount_writers.is_any_wanted) return;
+  static Worker& opener = *new Worker(Worker::Start::later);
+  const bool has_thread = opener.try_to_start();
+  const JobLock lock;
+  job().mount_writers.is_any_wanted = false;
+  for (size_t i = 0; i < job().mounts.all().size(); i++) {
+    const auto mount = static_cast<ShareMount::Id>(i);
+    RealFile& state = job().mount_writers[mount].real_file;
+    if (state != RealFile::wanted) continue;
+    state = has_thread ? RealFile::opening : RealFile::out_of_reach;
+    if (!has_thread) continue;
+    opener.post([mount] {
+      Fd file;  // closed without the lock
+      const RealFile outcome = open_real_file(mount, file);
+      const JobLock again;
+      finish_opening(mount, outcome, file);
+    });
+  }
+}
 
 void close_unused_writer_files(Position confirmed) {
   for (;;) {
@@ -16,15 +76,9 @@ void close_unused_writer_files(Position confirmed) {
 
 // Bind mounts stay with the dead daemon, so only mount 0 has a successor.
 void reopen_writer_file() {
-  if (const JobLock lock; !job().mount_writers.of({})) return;
-  const long opened = open_writer_file(job().mounts[{}], std::nullopt);
-  if (opened < 0) return;
-  Fd file(static_cast<int>(opened));
   const JobLock lock;
-  if (Description* writers = job().mount_writers.of({})) {
-    file = Fd(writers->kernel_fd.exchange(file.release()));
-    writers->count_kernel_fd();
-  }
+  if (MountWriters::Entry& main = job().mount_writers[{}]; main.writers)
+    job().mount_writers.ask_for_real_file(main);
 }
 
 }  // namespace ahead::run

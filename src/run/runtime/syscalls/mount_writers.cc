@@ -1,6 +1,5 @@
 #include "run/runtime/syscalls/mount_writers.h"
 
-#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/waiting.h"
 #include "run/runtime/mm/table.h"
 
@@ -22,35 +21,28 @@ bool can_write_through(ShareMount::Id mount) {
          std::ranges::any_of(all_mappings(), is_mapped);
 }
 
-long open_real_file(ShareMount::Id mount) {
-  if (job().daemon.is_away) return -ENOTCONN;
-  const MayWaitOnMount waiting;
-  const ShareMount& place = job().mounts[mount];
-  return open_own([&] { return open_writer_file(place, place.kernel_id); });
-}
-
 }  // namespace
 
+// The supervisor opens the real file, since nothing but SIGKILL would end our wait for a daemon
+// that is stopped. The job then runs ahead, and has the file as soon as the daemon answers.
 long start_writing_mount(ShareMount::Id mount) {
-  MountWriters& writers = job().mount_writers;
-  if (const JobLock lock; writers.has_real_file(mount))
-    return writers.join(mount, actor(), process()), 0;
-  for (;;) {
-    OwnedFd real(open_real_file(mount));
-    if (real.get() == -EROFS) return -EROFS;
-    {
-      const JobLock lock;
-      Description& joined = writers.join(mount, actor(), process());
-      if (real.get() < 0 || writers.has_real_file(mount)) return 0;
-      const long sent = send_to_supervisor({.kept_for = &joined}, static_cast<int>(real.get()));
-      if (sent == 0) return joined.count_kernel_fd(), 0;
-      if (sent != -EAGAIN) return sent;
-      job().wakeups.supervisor = true;
-      need_progress("too many local files with held changes");
+  using enum MountWriters::RealFile;
+  constexpr Time kLongestWait = 500 * kMillisecond;
+  bool has_asked = false;
+  return retry_until_ready([&]() -> long {
+    const JobLock lock;
+    MountWriters::Entry& entry = job().mount_writers.join(mount, actor(), process());
+    if (entry.real_file == open || job().daemon.is_away) return 0;
+    if (entry.real_file != wanted && entry.real_file != opening) {
+      if (has_asked && entry.real_file != closed) return entry.real_file == read_only ? -EROFS : 0;
+      job().mount_writers.ask_for_real_file(entry);
     }
-    real.reset(-1);  // so that no checkpoint has it
-    AHEAD_PASS(satisfy_need());
-  }
+    has_asked = true;
+    if (read_clock() > entry.wanted_since + kLongestWait) return 0;
+    need_progress("other processes of the job", job().sinks.arrivals);
+    thread().need.is_brief = true;
+    return kAgain;
+  });
 }
 
 void stop_writing_mounts() {
