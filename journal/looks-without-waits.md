@@ -55,3 +55,25 @@ With relayed output, as in `ahead shell`, printing is no such step, so only a he
 
 - A register beyond a call's last pointer could point into shared memory, and so pin the process. One table now has the count for all the calls that are trapped often (`mm/pointer_arguments.cc`). Advice about huge pages or core dumps touches no memory either.
 - `PR_SET_CHILD_SUBREAPER` need not wait in a process that has had no child, since no exit can be waiting to be released. Its checkpoints keep the flag.
+
+## Ten new flows
+
+They are in `bench/flows`. These are single runs in `ahead shell` over 60 ms after an edit, with the changes above, on four cores of a machine with a load of 150. So only the waits mean much.
+
+| Flow | Local, s | Share, s | Longest wait, summed over its processes |
+|---|---|---|---|
+| `pascal`, `gnat`, `fortran` | 0.26, 0.94, 0.95 | 0.58, 1.43, 1.34 | None for the link but the last round trip |
+| `doxygen`, `tidy` | 0.90, 2.85 | 1.35, 3.50 | The same |
+| `release`, `coverage` | 0.40, 2.45 | 1.46, 4.13 | Wrong guesses of the free space, which were then [cured](guessed-free-space.md). `release` then took 0.99 s for 0.44, with 323 checkpoints |
+| `rpm` | 1.98 | 3.61 | 0.5 s for the times of local files with held changes |
+| `rake` | 5.15 | 5.65 | 2.9 s for "a question that has not been shown" |
+| `mypy` | 1.95 | 3.35 | None; 0.5 s of forks for 477 checkpoints of 8 processes |
+
+Two kinds of wait are left. Neither has been cured.
+
+- **`fstat` of a local file with held changes.** `cc1` asks it of its output, only for the size of a buffer. It cost the older flows `scons` 20 s and `meson` 43 s, summed, since their temporary files and ccache's are not in `$TMPDIR`.
+  `--private` and `--private-tmp` avoid it.
+- **A timer that is set after printing.** It waits for that output to be shown, in case it is the time limit for an answer. By reading, Ruby sets one for its threads.
+  A cure would set it at once, and move it later only if the process then reads from outside.
+
+The runtime has not been profiled under threads: the machine was too busy for that to mean anything.
