@@ -315,7 +315,7 @@ static long checkpoint_before_unlocking(auto is_closed) {
   for (const Hold& hold : process().holds) {
     const Description& held = *hold.description;
     if (held.holders == 1 && (held.locks[0].taken || held.locks[1].taken) && is_closed(held))
-      return checkpoint_is_cheap() ? take_checkpoint() : 0;
+      return checkpoint_is_cheap() ? take_checkpoint() ?: await_verdict() : 0;  // if fork fails
   }
   return 0;
 }
