@@ -64,6 +64,10 @@ Result<std::optional<std::string>> FrameReader::take(std::string_view& input,
       return Error{EPROTO, "a message is too large"};
     }
     if (!reserve(partial_bytes() + piece.size(), may_hold)) break;
+    // A stream of large messages would be copied again and again as each grew. Where memory is
+    // budgeted, a peer gets none before it has sent the bytes.
+    if (!may_hold && payload.size() >= kRecordBytes && payload.capacity() < last_large_)
+      payload.reserve(last_large_);
     payload += piece;
     input.remove_prefix(piece.size());
     body_filled_ += piece.size();
@@ -78,6 +82,7 @@ Result<std::optional<std::string>> FrameReader::take(std::string_view& input,
     header_filled_ = body_filled_ = 0;
     if (!(flags & FrameFlags::kLast)) continue;
     std::string whole = std::exchange(payload, {});
+    if (whole.size() > kRecordBytes) last_large_ = whole.size();
     release(may_hold);
     if (!(flags & FrameFlags::kCompressed)) return std::optional(std::move(whole));
     auto bytes = decompress_payload(whole);

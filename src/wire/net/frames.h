@@ -58,6 +58,7 @@ class FrameReader {
   size_t header_filled_ = 0;
   size_t body_filled_ = 0;
   std::array<std::string, 2> partial_;  // by lane
+  size_t last_large_ = 0;               // the size of the last message that was not small
 };
 
 }  // namespace ahead::inline wire

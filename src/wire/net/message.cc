@@ -84,6 +84,12 @@ Message::Message(std::string bytes) {
   payload_ = std::make_shared<const std::string>(std::move(smaller ? *smaller : bytes));
 }
 
+Message Message::uncompressed(std::string bytes) {
+  Message message;
+  message.payload_ = std::make_shared<const std::string>(std::move(bytes));
+  return message;
+}
+
 size_t decompressed_size(std::string_view payload) {
   const std::vector<Piece> pieces = pieces_of(payload);
   return pieces.empty() ? 0 : pieces.back().end;

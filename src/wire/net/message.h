@@ -18,6 +18,8 @@ class Message {
  public:
   // One of over kMaxMessageBytes closes the connection that it is given to.
   Message(std::string bytes);
+  // For a link that is quicker than zstd, as between the servers of a group.
+  static Message uncompressed(std::string bytes);
 
   const std::string& payload() const { return *payload_; }
   bool compressed() const { return compressed_; }
@@ -26,6 +28,8 @@ class Message {
   void attach(std::shared_ptr<void> receipt) { receipt_ = std::move(receipt); }
 
  private:
+  Message() = default;
+
   std::shared_ptr<const std::string> payload_;
   std::shared_ptr<void> receipt_;
   bool compressed_ = false;

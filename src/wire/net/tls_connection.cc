@@ -252,8 +252,9 @@ void TlsConnection::write() {
   if (const Status valid = tls_->check_connection(peer_, proxies_); !valid)
     return fail(valid.error());
   std::string record;
+  record.reserve(std::min(queued_bytes(), kRecordBytes));
   while (session_.unflushed() < kSendBytes && take_record(record)) session_.write(record);
-  if (auto flushed = session_.flush(); !flushed) {
+  if (auto flushed = session_.flush(queued_bytes() > 0); !flushed) {
     // What has arrived may say why the peer has gone.
     do read();
     while (stage_ == Stage::open && !unread_.empty() && wants_input());

@@ -128,7 +128,7 @@ void TlsSession::write(std::string_view bytes) {
   }
 }
 
-Status TlsSession::flush() {
+Status TlsSession::flush(bool more) {
   if (socket_error_) return *socket_error_;
   if (outgoing_.empty()) return {};
   const ssize_t sent =
@@ -136,7 +136,7 @@ Status TlsSession::flush() {
   if (sent < 0) return errno == EAGAIN ? Status() : system_error("send");
   bytes_sent += sent;
   outgoing_.erase(0, sent);
-  if (outgoing_.empty()) outgoing_.shrink_to_fit();
+  if (outgoing_.empty() && !more) outgoing_.shrink_to_fit();
   return {};
 }
 

@@ -34,7 +34,8 @@ class TlsSession {
   // Encrypts; flush() sends.
   void write(std::string_view bytes);
   // Sends as much as the socket takes.
-  Status flush();
+  // Unless `more` is about to follow, it keeps no memory for a connection that may now be idle.
+  Status flush(bool more = false);
   size_t unflushed() const { return outgoing_.size(); }
 
   // These may be read from any thread.
