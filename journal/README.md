@@ -130,6 +130,7 @@ three entries below are the place to start.
 | [server-last-write](server-last-write.md) | How does a single server tell a damaged last write from a torn one? |
 | [server-followers](server-followers.md) | How do followers serve fetches and changes without ever being stale? |
 | [cluster-log](cluster-log.md) | What goes through etcd, and what goes beside it? |
+| [blob-log](blob-log.md) | How do large records reach the disks, and what does etcd still cost each commit? |
 | [cluster-failover](cluster-failover.md) | Who becomes the sequencer, and how long do clients wait? |
 | [removed-members](removed-members.md) | Why did a removed server join again, and what becomes of a crash of its etcd member? |
 | [crowds](crowds.md) | Why did 10,000 clients not get in, and what did a failover at the peak wait for? |

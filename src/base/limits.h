@@ -41,11 +41,11 @@ inline constexpr size_t kMaxPatchDepth = 15;            // each costs a reader o
 inline constexpr size_t kMaxUnsharedPatches = 250'000;  // that it remembers, to delete them early
 
 // The cluster.
-inline constexpr size_t kInlineRecordBytes = 64 * kKiB;  // a larger log record goes beside etcd
+inline constexpr size_t kInlineRecordBytes = 16 * kKiB;  // a larger log record goes beside etcd
 inline constexpr size_t kMaxRecordEntries = 4096;
 inline constexpr size_t kBlobBytes = 2 * kMiB;
 inline constexpr size_t kPeerBacklogBytes = 128 * kMiB;  // sent to one peer and not yet durable
-// Of committed blobs that the sequencer's own disk has yet to take. With more, commits wait for it.
+// Of committed blobs that the sequencer's own disk has yet to take. With more, it resigns.
 inline constexpr size_t kOwnBlobBacklogBytes = 128 * kMiB;
 inline constexpr uint64_t kEtcdQuotaBytes = 8 * kGiB;
 

@@ -32,12 +32,16 @@ __attribute__((constructor)) static void attach(void) {
   close(file);
 }
 
-// Whether this call, on a file whose path contains `part`, meets that fault.
-static int strikes(int fault, int fd, const char* part) {
-  if (machine->disk != fault) return 0;
+// Whether it is one of a server's files, and its path contains `part`.
+static int lies_in(int fd, const char* part) {
   char link[64], path[4096] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-  if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/data/") || !strstr(path, part)) return 0;
+  return readlink(link, path, sizeof path - 1) >= 0 && strstr(path, "/data/") && strstr(path, part);
+}
+
+// Whether this call, on such a file, meets that fault.
+static int strikes(int fault, int fd, const char* part) {
+  if (machine->disk != fault || !lies_in(fd, part)) return 0;
   if (random() % machine->one_in != 0) return 0;
   __atomic_add_fetch(&machine->hits, 1, __ATOMIC_RELAXED);
   return 1;
@@ -78,7 +82,10 @@ static int sync_by(const char* name, int fd) {
   if (strikes(kFailedSync, fd, "/")) return fail(EIO);
   int (*const next)(int) = dlsym(RTLD_NEXT, name);
   struct stat before;
-  if (fstat(fd, &before) < 0 || next(fd) < 0) return -1;
+  if (fstat(fd, &before) < 0) return -1;
+  // A file of small blobs is filled with zeros in advance, so its size says too much.
+  if (lies_in(fd, "/parcels/small-")) before.st_size = lseek(fd, 0, SEEK_CUR);
+  if (next(fd) < 0) return -1;
   char size[24];
   if (S_ISREG(before.st_mode)) fsetxattr(fd, "user.synced", size, sprintf(size, "%ld", before.st_size), 0);
   return 0;

@@ -1,7 +1,5 @@
 #include "server/cluster/blob_store.h"
 
-#include <asio/post.hpp>
-
 #include "base/clock.h"
 #include "base/log.h"
 
@@ -15,14 +13,11 @@ constexpr auto kAwaitNext = 250ms;  // after one blob has arrived
 
 }  // namespace
 
-BlobReplication::BlobReplication(Position last, std::string bytes, std::function<void()> progress)
-    : bytes_(std::move(bytes)), name_(name_for(last, bytes_)), progress_(std::move(progress)) {}
-
-bool BlobReplication::is_held_by_majority(const PeerView& view) const {
+bool BlobReplication::is_held_by_majority(const Membership& membership) const {
   std::lock_guard lock(mutex_);
   const size_t voters =
-      std::ranges::count_if(holders_, [&](ServerId id) { return view.membership().votes(id); });
-  return voters >= view.membership().majority();
+      std::ranges::count_if(holders_, [&](ServerId id) { return membership.votes(id); });
+  return voters >= membership.majority();
 }
 
 bool BlobReplication::is_held_by(ServerId server) const {
@@ -49,61 +44,77 @@ void BlobReplication::settle(ServerId server, bool holds) {
   progress_();
 }
 
-Status BlobStore::receive(const BlobName& name, std::string_view bytes) {
-  if (name_for(name.last, bytes) != name) return Error{EIO, "a blob arrived damaged"};
-  AHEAD_TRY(files_.put(name, bytes));
-  std::lock_guard lock(mutex_);
-  newest_ = std::max(newest_, name.last);
-  received_at_ = Clock::now();
-  received_.notify_all();
-  return {};
+BlobStore::BlobStore(std::string folder, Peers& peers) : log_(std::move(folder)), peers_(peers) {
+  using enum BlobLog::Kind;
+  for (const BlobLog::Kind kind : {small, large, large}) {
+    savers_.emplace_back([this, kind](std::stop_token stop) {
+      pthread_setname_np(pthread_self(), "blob saver");
+      while (log_.await_unsaved(kind, stop)) log_.save(kind);
+    });
+  }
+}
+
+void BlobStore::receive(Blob blob, BlobLog::Done done) {
+  if (blob.bytes.empty() || blob.bytes.size() > kBlobBytes ||
+      name_for(blob.name.last, blob.bytes) != blob.name)
+    return done(Error{EIO, "a blob arrived damaged"});
+  // One connection brings no more than this, but the sequencer may dial again and again.
+  if (log_.unsaved_bytes() > kPeerBacklogBytes) return done(Error{EAGAIN, "its disk is behind"});
+  const Position last = blob.name.last;
+  log_.append(std::move(blob), [this, last, done = std::move(done)](const Status& saved) {
+    done(saved);
+    std::lock_guard lock(mutex_);
+    newest_ = std::max(newest_, last);
+    saved_at_ = Clock::now();
+    saved_.notify_all();
+  });
 }
 
 // A server that the majority has left a little behind must not ask for a second copy of each
 // blob, which would leave it further behind.
-Result<std::string> BlobStore::get_or_await(const BlobName& name) {
+Result<Blob> BlobStore::get_or_await(const BlobName& name) {
   for (const Clock::time_point end = Clock::now() + kAwaitNext;;) {
     std::unique_lock lock(mutex_);
-    const Clock::time_point latest = received_at_;
+    const Clock::time_point latest = saved_at_;
     const bool overtaken = newest_ > name.last;
     lock.unlock();
-    auto bytes = files_.get(name);
-    if (bytes || overtaken || Clock::now() >= end) return bytes;
+    auto blob = log_.get(name);
+    const bool has_come = !blob && blob.error().code == EAGAIN;
+    if (blob || (overtaken && !has_come) || Clock::now() >= end) return blob;
     lock.lock();
-    if (!received_.wait_until(lock, latest + kAwaitNext, [&] { return received_at_ != latest; }))
-      return bytes;
+    // Nothing tells of one that this server has shipped itself, so that is looked for again.
+    const Clock::time_point until = has_come ? Clock::now() + 5ms : latest + kAwaitNext;
+    if (!saved_.wait_until(lock, until, [&] { return saved_at_ != latest; }) && !has_come)
+      return blob;
   }
 }
 
 void BlobStore::ship(const std::shared_ptr<BlobReplication>& replication, const PeerView& view) {
   std::vector<ServerId> targets = replication->take_targets(view);
+  const Blob& blob = replication->blob_;
   if (std::erase(targets, view.self.id)) {
-    own_backlog_bytes_ += replication->bytes_.size();
-    const auto slot = files_.reserve(replication->name_, replication->bytes_, replication);
-    asio::post(writers_, [this, replication, slot, self = view.self.id] {
-      const Status written = files_.put(replication->name_, replication->bytes_, slot);
-      if (!written) {
+    own_backlog_bytes_ += blob.bytes.size();
+    log_.append(blob, [this, replication, self = view.self.id](const Status& saved) {
+      if (!saved) {
         std::lock_guard lock(mutex_);
-        if (own_status_) own_status_ = written;
+        if (own_status_) own_status_ = saved;
       }
-      own_backlog_bytes_ -= replication->bytes_.size();
+      own_backlog_bytes_ -= replication->size();
       own_writes_++;
-      replication->settle(self, bool(written));
+      replication->settle(self, bool(saved));
     });
   }
   if (targets.empty()) return;
-  asio::post(senders_, [this, replication, targets] {
-    const Question question(PutBlob{.name = replication->name_, .bytes = replication->bytes_});
-    // A slow peer must not keep the bytes alive once the others have them.
-    const std::weak_ptr<BlobReplication> awaited = replication;
-    for (const ServerId id : targets) {
-      const auto link = peers_.link(id);
-      if (!link) continue;
-      link->call(question, [awaited, id](const Result<std::string>& answer) {
-        if (const auto replication = awaited.lock()) replication->settle(id, bool(answer));
-      });
-    }
-  });
+  const Question question(PutBlob{.name = blob.name, .bytes = blob.bytes});
+  // A slow peer must not keep the bytes alive once the others have them.
+  const std::weak_ptr<BlobReplication> awaited = replication;
+  for (const ServerId id : targets) {
+    const auto link = peers_.link(id);
+    if (!link) continue;
+    link->call(question, [awaited, id](const Result<std::string>& answer) {
+      if (const auto replication = awaited.lock()) replication->settle(id, bool(answer));
+    });
+  }
 }
 
 Status BlobStore::own_status() const {
@@ -111,14 +122,17 @@ Status BlobStore::own_status() const {
   return own_status_;
 }
 
-Result<std::string> BlobStore::obtain(const BlobName& name) {
-  if (auto bytes = get_or_await(name)) return bytes;
+Result<Blob> BlobStore::obtain(const BlobName& name) {
+  if (auto blob = get_or_await(name); blob || blob.error().code == EAGAIN) return blob;
   Error why{ENOENT, concat("no server that is up holds entry ", name.last)};
   for (const Report& peer : peers_.view().heard) {
     auto bytes = peers_.ask(peer.id, GetBlob{name}, 10s);
     if (bytes && name_for(name.last, *bytes) == name) {
-      AHEAD_TRY(files_.put(name, *bytes));
-      return bytes;
+      const Blob blob = Blob::own(name, std::move(*bytes));
+      const auto saved = std::make_shared<std::promise<Status>>();
+      log_.append(blob, [saved](const Status& status) { saved->set_value(status); });
+      AHEAD_TRY(saved->get_future().get());
+      return blob;
     }
     if (bytes || bytes.error().code != ENOENT) why.code = EAGAIN;
   }

@@ -4,13 +4,11 @@
 // majority, so that nobody waits while its disk is slow or hangs.
 #pragma once
 
-#include <asio/thread_pool.hpp>
 #include <atomic>
-#include <condition_variable>
-#include <set>
+#include <thread>
 
 #include "base/clock.h"
-#include "server/cluster/blob_files.h"
+#include "server/cluster/blob_log.h"
 #include "server/cluster/peers.h"
 
 namespace ahead::server::cluster {
@@ -19,10 +17,11 @@ namespace ahead::server::cluster {
 class BlobReplication {
  public:
   // `progress` is called, from any thread, whenever a server has answered.
-  BlobReplication(Position last, std::string bytes, std::function<void()> progress);
+  BlobReplication(Blob blob, std::function<void()> progress)
+      : blob_(std::move(blob)), progress_(std::move(progress)) {}
 
-  const BlobName& name() const { return name_; }
-  bool is_held_by_majority(const PeerView& view) const;
+  size_t size() const { return blob_.bytes.size(); }
+  bool is_held_by_majority(const Membership& membership) const;
   bool is_held_by(ServerId server) const;
 
  private:
@@ -32,8 +31,7 @@ class BlobReplication {
   std::vector<ServerId> take_targets(const PeerView& view);
   void settle(ServerId server, bool holds);
 
-  const std::string bytes_;
-  const BlobName name_;
+  const Blob blob_;
   const std::function<void()> progress_;
 
   mutable std::mutex mutex_;
@@ -43,11 +41,11 @@ class BlobReplication {
 
 class BlobStore {
  public:
-  BlobStore(std::string folder, Peers& peers) : files_(std::move(folder)), peers_(peers) {}
+  BlobStore(std::string folder, Peers& peers);
 
-  BlobFiles& files() { return files_; }
-  // Makes one that the sequencer has sent durable.
-  Status receive(const BlobName& name, std::string_view bytes);
+  BlobLog& log() { return log_; }
+  // For one that the sequencer has sent. It never waits, and `done` hears once it is durable.
+  void receive(Blob blob, BlobLog::Done done);
 
   // Sends it to every server that is heard and lacks it. Call again until it has arrived.
   void ship(const std::shared_ptr<BlobReplication>& replication, const PeerView& view);
@@ -58,22 +56,22 @@ class BlobStore {
   Status own_status() const;
 
   // From this server's disk, or else from a peer by way of that disk. ENOENT if everyone who is
-  // heard lacks it, EAGAIN if someone did not say.
-  Result<std::string> obtain(const BlobName& name);
+  // heard lacks it, EAGAIN if someone did not say, or if this server's disk is still at it.
+  Result<Blob> obtain(const BlobName& name);
 
  private:
-  Result<std::string> get_or_await(const BlobName& name);
+  Result<Blob> get_or_await(const BlobName& name);
 
-  BlobFiles files_;
+  BlobLog log_;
   Peers& peers_;
   mutable std::mutex mutex_;
-  std::condition_variable received_;
+  std::condition_variable saved_;
   Position newest_ = 0;  // of those received
-  Clock::time_point received_at_;
+  Clock::time_point saved_at_;
   Status own_status_;
   std::atomic<size_t> own_backlog_bytes_ = 0;
   std::atomic<uint64_t> own_writes_ = 0;
-  asio::thread_pool senders_{4}, writers_{8};  // apart, since a hung disk takes all the writers
+  std::vector<std::jthread> savers_;
 };
 
 }  // namespace ahead::server::cluster

@@ -219,13 +219,15 @@ Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
   };
   while (applied_ < goal) {
     readers_.turn_away(goal - applied_ > kMostLag);
-    // The member that is asked may be that of a sequencer that has just gone silent, and this
-    // thread is the one that has to succeed it. So the first try is short.
-    const auto timeout = context_.config.failure_timeout / 2 * (1 << read_timeouts_);
-    const auto records = context_.etcd_log.read(applied_, timeout);
-    const bool timed_out = !records && records.error().code == ETIMEDOUT;
-    read_timeouts_ = timed_out ? std::min(read_timeouts_ + 1, kMostDoublings) : 0;
+    const auto records = next_records();
     if (!records) return wait_for(records.error());
+    // Small records go to the store together, since each of its writes has a price of its own.
+    Leader::Committed gathered;
+    size_t bytes = 0;
+    const auto deliver_gathered = [&] {
+      if (!gathered.entries.empty()) deliver(std::exchange(gathered, {}));
+      bytes = 0;
+    };
     for (const LogRecord& record : *records) {
       if (stop.stop_requested()) return false;
       // Seen first: a peer that had applied the record, and then lacks it, will never have it.
@@ -236,30 +238,44 @@ Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
           });
       auto entries = unpack(record);
       if (!entries) {
+        deliver_gathered();
         const Error& why = entries.error();
         if (why.code == ENOENT && in_a_store) return Error{ESTALE, why.message};
         return why.code == ENOENT || why.code == EAGAIN ? wait_for(why) : why;
       }
-      auto stretches = context_.blobs.files().note_committed(record.blobs, record.first, *entries);
-      entries->erase(entries->begin(), entries->begin() + (applied_ + 1 - record.first));
-      deliver({std::move(*entries), std::move(stretches)});
+      std::ranges::move(context_.blobs.log().note_committed(record.blobs, record.first, *entries),
+                        std::back_inserter(gathered.stretches));
+      for (Position at = record.first; std::string & entry : *entries) {
+        if (at++ > applied_) bytes += gathered.entries.emplace_back(std::move(entry)).size();
+      }
+      if (bytes >= kEntryTargetBytes) deliver_gathered();
     }
+    deliver_gathered();
   }
   obstacle_.clear();
   readers_.turn_away(false);
   return true;
 }
 
-Result<std::vector<std::string>> ClusterLog::unpack(const LogRecord& record) {
-  std::string body = record.body;
-  for (const BlobName& name : record.blobs) {
-    auto bytes = context_.blobs.obtain(name);
-    AHEAD_TRY(bytes);
-    body = body.empty() ? std::move(*bytes) : std::move(body) + *bytes;
+Result<std::vector<LogRecord>> ClusterLog::next_records() {
+  // The sequencer, or the member that is asked, may have just gone silent, and this thread is the
+  // one that has to succeed it. So the first tries are short.
+  const Report self = context_.peers.view().self;
+  if (const auto link = context_.peers.link(self.sequencer)) {
+    auto records = link->ask(GetRecords{*accepted_in_, self.epoch, applied_})
+                       .wait(context_.config.failure_timeout / 6);
+    if (records && !records->empty() && are_in_sequence(*records, applied_, records->back().end))
+      return records;
   }
-  auto entries = decode<std::vector<std::string>>(body);
-  AHEAD_CHECK(entries && record.first + entries->size() == record.end.position + 1);
-  return std::move(*entries);
+  const auto timeout = context_.config.failure_timeout / 2 * (1 << read_timeouts_);
+  auto records = context_.etcd_log.read(applied_, timeout);
+  const bool timed_out = !records && records.error().code == ETIMEDOUT;
+  read_timeouts_ = timed_out ? std::min(read_timeouts_ + 1, kMostDoublings) : 0;
+  return records;
+}
+
+Result<std::vector<std::string>> ClusterLog::unpack(const LogRecord& record) {
+  return entries_of(record, std::bind_front(&BlobStore::obtain, &context_.blobs));
 }
 
 void ClusterLog::deliver(Leader::Committed committed) {
@@ -340,6 +356,7 @@ Status ClusterLog::lead(const Control& control, std::stop_token stop) {
   vacant_since_.reset();
   const bool was_in_vain = Clock::now() < handover_fails_before_;
   handovers_in_vain_ = was_in_vain ? handovers_in_vain_ + 1 : 0;
+  context_.recent.begin(*accepted_in_, control.epoch);
   const OnThreadShortage on_shortage([&] { step_aside(control.epoch); });
   Leader leader(context_, control.epoch, control.head, handovers_in_vain_,
                 {.on_saved = [this](Position end) { listener_->saved(end); },

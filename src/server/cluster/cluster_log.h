@@ -59,6 +59,8 @@ class ClusterLog final : public Log {
   void ask_for_readers(std::stop_token stop);
   // False if it must wait for something before it can get to `goal`.
   Result<bool> apply_up_to(Position goal, std::stop_token stop);
+  // Those that follow what it has applied: from the sequencer if it has them, or else from etcd.
+  Result<std::vector<LogRecord>> next_records();
   Result<std::vector<std::string>> unpack(const LogRecord& record);
   void deliver(Leader::Committed committed);
 

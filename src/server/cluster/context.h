@@ -3,6 +3,7 @@
 #include "server/cluster/blob_store.h"
 #include "server/cluster/etcd_log.h"
 #include "server/cluster/peers.h"
+#include "server/cluster/records.h"
 
 namespace ahead::server::cluster {
 
@@ -13,6 +14,7 @@ struct Context {
   etcd::Client& etcd;
   EtcdLog& etcd_log;
   BlobStore& blobs;
+  RecentRecords& recent;
   const Peers& group = peers;  // of the group's own log, for whose guests `peers` is their own
 
   etcd::Endpoint& own_member() const { return etcd.at(config.own_member()); }

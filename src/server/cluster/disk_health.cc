@@ -39,8 +39,7 @@ const char* HangDetector::observe(const PeerView& view, const Signs& signs,
 
 bool HangDetector::disk_has_hung(const PeerView& view, const Signs& signs,
                                  std::chrono::milliseconds elapsed) {
-  const uint64_t writes =
-      signs.blobs_written + (signs.commits_wait_for_disk ? 0 : view.self.disk_probes);
+  const uint64_t writes = signs.blobs_written + view.self.disk_probes;
   disk_idle_for_ += elapsed;
   if (std::exchange(writes_, writes) != writes) {
     disk_idle_for_ = 0ms;
@@ -51,8 +50,7 @@ bool HangDetector::disk_has_hung(const PeerView& view, const Signs& signs,
     const uint64_t then = probes_then_.try_emplace(peer.id, peer.disk_probes).first->second;
     another_is_healthy |= peer.votes && peer.disk_probes >= then + kProbesOfAHealthyPeer;
   }
-  const bool clients_wait = signs.commits_wait_for_disk || signs.reads_wait_for_disk;
-  clients_waiting_for_ = clients_wait ? clients_waiting_for_ + elapsed : 0ms;
+  clients_waiting_for_ = signs.reads_wait_for_disk ? clients_waiting_for_ + elapsed : 0ms;
   const int patience = clients_waiting_for_ >= timeout_ ? kHungDiskWhileClientsWait : kHungDisk;
   return another_is_healthy && disk_idle_for_ >= patience * timeout_;
 }

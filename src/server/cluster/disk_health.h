@@ -27,7 +27,6 @@ class HangDetector {
     // Rises whenever the disk finishes one of the log's writes. A disk that is merely overloaded
     // can take seconds over a probe, but keeps doing those.
     uint64_t blobs_written = 0;
-    bool commits_wait_for_disk = false;
     bool reads_wait_for_disk = false;
     // Empty unless entries are being applied to the store. Otherwise the processor time of the
     // thread that does it, which rises however busy the machine is, unless that thread is blocked.

@@ -323,9 +323,8 @@ Result<uint64_t> EtcdLog::retained_bytes(const Control& control) {
     const LogRecord first =
         pairs.empty() ? LogRecord{.end = control.head} : reader.value<LogRecord>(pairs[0]);
     // A record says only where it ends, so the first counts for the least that it can be.
-    const uint64_t least = first.blobs.empty()
-                               ? first.body.size()
-                               : (first.blobs.size() - 1) * kBlobBytes + kInlineRecordBytes;
+    const uint64_t least =
+        first.blobs.empty() ? first.body.size() : (first.blobs.size() - 1) * kBlobBytes;
     return reader.finish(least + control.head.offset -
                          std::min(first.end.offset, control.head.offset));
   });

@@ -20,26 +20,8 @@
 
 namespace ahead::server::cluster {
 
-struct Head {
-  Position position = 0;
-  uint64_t offset = 0;  // how many bytes the log has ever held
-
-  bool operator==(const Head&) const = default;
-  AHEAD_FIELDS(position, offset)
-};
-
-// What a record adds to the offset beside its entries: about what a key costs etcd.
+// What a record adds to Head::offset beside its entries: about what a key costs etcd.
 inline constexpr uint64_t kRecordOverheadBytes = 1 * kKiB;
-
-struct LogRecord {
-  Position first = 0;
-  Head end;
-  // The encoded entries are either here, or cut up into blobs.
-  std::string body;
-  std::vector<BlobName> blobs;
-
-  AHEAD_FIELDS(first, end, body, blobs)
-};
 
 // Whether the first holds the entry after `applied`, each of the others follows on from the one
 // before, and none is at odds with `head`. A record's key has no checksum, so a flipped bit can put

@@ -13,10 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr size_t kGroupsInFlight = 6;
 constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
-// This much travels as a blob while a transaction is in flight. Transactions then stay small.
-constexpr size_t kEarlyBlobBytes = 32 * kKiB;
-constexpr size_t kCrowd = 6;
-constexpr auto kLeastCrowdedRound = 2ms;
+// Under a crowd, from the beginning of one to that of the next.
+constexpr auto kLongestCommitRound = 10ms, kLongestRollCallRound = 4ms;
 constexpr auto kStandInFor = 30s;  // beside a server that has been well for that long
 constexpr int kMostDoublings = 7;
 constexpr const char* kAlone = "too many servers are silent, or stay out";
@@ -67,11 +65,12 @@ void Leader::append(std::string entry) {
   queued_bytes_ += entry.size();
   queue_.push_back(std::move(entry));
   if (!committing_) return shared_->to_commit.notify_one();
-  blob_due_ = queued_bytes_ > kEarlyBlobBytes;
+  blob_due_ = queued_bytes_ >= kLeastPackedPieceBytes;
   if (blob_due_) to_pack_.notify_one();
 }
 
 void Leader::confirm(std::function<void()> done) {
+  crowd_.note_request(Clock::now());
   std::lock_guard lock(shared_->mutex);
   unconfirmed_.push_back(std::move(done));
   to_confirm_.notify_one();
@@ -99,10 +98,14 @@ void Leader::end(Error why) {
 
 void Leader::commit_loop() {
   pthread_setname_np(pthread_self(), "committer");
-  for (;;) {
+  for (Clock::time_point round;;) {
     auto ready = take_ready();
     if (!ready) return end(ready.error());
-    const bool committed = ready->empty() || commit(std::move(*ready));
+    const bool has_work = !ready->empty(), committed = !has_work || commit(std::move(*ready));
+    if (has_work && committed) {
+      crowd_.let_gather(round + kLongestCommitRound);
+      round = Clock::now();
+    }
 
     std::unique_lock lock(shared_->mutex);
     if (!std::exchange(committing_, false)) {
@@ -119,19 +122,25 @@ bool Leader::commit(std::vector<Group> groups) {
   for (Group& group : groups) records.push_back(std::move(group.record));
   const Clock::time_point began = Clock::now();
   note_stage(Stage::ship, groups.front().packed, began);
+  std::unique_lock lock(shared_->mutex);
+  commits_begun_++;
+  lock.unlock();
   if (!persist(
           [&](auto timeout) { return context_.etcd_log.append(epoch_, head_, records, timeout); }))
     return false;
   note_stage(Stage::order, began);
   head_ = records.back().end;
+  context_.recent.add(records);
   context_.peers.learn_head(head_.position);  // first, so that any read will wait for them
   hooks_.on_saved(head_.position);
 
-  std::lock_guard lock(shared_->mutex);
+  lock.lock();
+  commits_made_++;
+  commit_made_.notify_one();
   for (size_t i = 0; i < groups.size(); i++) {
-    std::ranges::move(context_.blobs.files().note_committed(records[i].blobs, records[i].first,
-                                                            groups[i].entries),
-                      std::back_inserter(committed_.stretches));
+    std::ranges::move(
+        context_.blobs.log().note_committed(records[i].blobs, records[i].first, groups[i].entries),
+        std::back_inserter(committed_.stretches));
     std::ranges::move(groups[i].entries, std::back_inserter(committed_.entries));
   }
   to_deliver_.notify_one();
@@ -147,14 +156,14 @@ void Leader::pack_loop() {
       if (over_) return;
     }
     std::lock_guard lock(packing_);
-    if (const auto ready = pack_and_ship(kEarlyBlobBytes); !ready) return end(ready.error());
+    if (const auto ready = pack_and_ship(); !ready) return end(ready.error());
     shared_->stir();  // the transaction may have ended long since
   }
 }
 
 Result<std::vector<Leader::Group>> Leader::take_ready() {
   std::lock_guard packing(packing_);
-  const auto count = pack_and_ship(kInlineRecordBytes);
+  const auto count = pack_and_ship();
   AHEAD_TRY(count);
   std::vector<Group> ready;
   for (; ready.size() < *count; groups_.pop_front()) ready.push_back(std::move(groups_.front()));
@@ -186,52 +195,48 @@ Leader::Entries Leader::take_entries() {
   return entries;
 }
 
-Leader::Group Leader::pack(Entries entries, Head after, size_t most_inline) {
-  std::string body = encode(entries);
+Leader::Group Leader::pack(Entries entries, Head after) {
+  std::string body = body_of(entries);
   const Head end{after.position + entries.size(),
                  after.offset + body.size() + kRecordOverheadBytes};
   Group group{.entries = std::move(entries), .record = {.first = after.position + 1, .end = end}};
   // Nothing is trimmed while one server is down and another copies a store. Blobs then spare etcd,
   // and take the disk's room, whose end is handled.
   const bool has_room = context_.etcd.likely_bytes_used() < 2 * context_.config.retained_bytes;
-  if (body.size() <= most_inline && has_room) {
+  if (body.size() <= kInlineRecordBytes && has_room) {
     context_.etcd.note_put(body.size() + kRecordOverheadBytes);
     group.record.body = std::move(body);
     return group;
   }
   const auto stir = [shared = shared_] { shared->stir(); };
-  for (size_t at = 0, size = body.size(); at < size; at += kBlobBytes) {
-    std::string bytes = size <= kBlobBytes ? std::exchange(body, {}) : body.substr(at, kBlobBytes);
-    const auto replication =
-        std::make_shared<BlobReplication>(end.position, std::move(bytes), stir);
-    group.record.blobs.push_back(replication->name());
-    group.replications.push_back(replication);
+  const auto owner = std::make_shared<const std::string>(std::move(body));
+  for (size_t at = 0; at < owner->size(); at += kBlobBytes) {
+    const std::string_view bytes = std::string_view(*owner).substr(at, kBlobBytes);
+    const BlobName name = group.record.blobs.emplace_back(name_for(end.position, bytes));
+    group.replications.push_back(std::make_shared<BlobReplication>(Blob{name, bytes, owner}, stir));
   }
   return group;
 }
 
-Result<size_t> Leader::pack_and_ship(size_t most_inline) {
-  if (Entries entries = take_entries(); !entries.empty()) {
-    packed_ = groups_.emplace_back(pack(std::move(entries), packed_, most_inline)).record.end;
-  }
+Result<size_t> Leader::pack_and_ship() {
+  if (Entries entries = take_entries(); !entries.empty())
+    packed_ = groups_.emplace_back(pack(std::move(entries), packed_)).record.end;
   AHEAD_TRY(context_.blobs.own_status());
-  // This server's own copies may lag behind, but they take memory until they are written.
-  const bool needs_own = context_.blobs.own_backlog_bytes() > kOwnBlobBacklogBytes;
-  bool waits_for_own = false;
   std::optional<PeerView> view;
-  size_t ready = groups_.size();
+  size_t ready = groups_.size(), uncommitted_bytes = 0;
   for (size_t i = 0; i < groups_.size(); i++) {
     for (const auto& replication : groups_[i].replications) {
       if (!view) view = context_.peers.view();
-      if (replication->is_held_by_majority(*view)) {
-        if (!needs_own || replication->is_held_by(view->self.id)) continue;
-        waits_for_own = true;
-      }
+      uncommitted_bytes += replication->size();
+      if (replication->is_held_by_majority(view->membership())) continue;
       context_.blobs.ship(replication, *view);
       ready = std::min(ready, i);
     }
   }
-  waits_for_own_disk_ = waits_for_own;
+  // This server's own copies may lag behind, but they take memory until they are written. What has
+  // committed without them shows that a majority have quicker disks.
+  if (context_.blobs.own_backlog_bytes() > uncommitted_bytes + kOwnBlobBacklogBytes)
+    is_own_disk_behind_ = true;
   return ready;
 }
 
@@ -255,16 +260,27 @@ void Leader::confirm_loop() {
     lock.unlock();
     const Clock::time_point began = Clock::now();
     const bool review = began >= next_review;
-    const bool uncontested = waiting.empty() ? looks_secure(context_.peers.view(), epoch_)
-                                             : leadership_check.finds_no_successor(epoch_);
+    const bool uncontested =
+        waiting.empty() ? looks_secure(context_.peers.view(), epoch_)
+                        : leadership_check.finds_no_successor(epoch_) || is_confirmed_by_a_commit();
     if (!uncontested && !persist(check)) return;
     for (const auto& done : waiting) done();
-    // Each round costs a message to every server, so a crowd shares fewer of them.
-    if (waiting.size() >= kCrowd) std::this_thread::sleep_until(began + kLeastCrowdedRound);
+    crowd_.let_gather(began + kLongestRollCallRound);
     if (!review) continue;
     next_review = Clock::now() + interval;
     if (const char* why = reason_to_resign(interval)) return end({ECANCELED, why});
   }
+}
+
+// While a server is down, each confirmation would otherwise be a transaction of its own, just when
+// the others have least time to spare.
+bool Leader::is_confirmed_by_a_commit() {
+  if (!crowd_.is_there(Clock::now())) return false;
+  std::unique_lock lock(shared_->mutex);
+  const auto has_made_another = [this, begun = commits_begun_] { return commits_made_ > begun; };
+  if (!commit_made_.wait_for(lock, 2 * kLongestCommitRound, has_made_another)) return false;
+  lock.unlock();
+  return context_.peers.view().self.epoch == epoch_;
 }
 
 const char* Leader::reason_to_resign(std::chrono::milliseconds elapsed) {
@@ -307,10 +323,10 @@ void Leader::watch_loop() {
       return end({ECANCELED, "it has stepped aside"});
     const HangDetector::Signs signs{
         .blobs_written = context_.blobs.own_writes(),
-        .commits_wait_for_disk = waits_for_own_disk_,
         .reads_wait_for_disk = hooks_.has_stuck_read(),
         .applier_time = applying ? std::optional(time_on(applier_clock_)) : std::nullopt};
-    if (const char* why = detector.observe(view, signs, interval)) {
+    if (const char* why = is_own_disk_behind_ ? "its disk has fallen behind the others"
+                                              : detector.observe(view, signs, interval)) {
       end({ECANCELED, why});
       return hooks_.on_hung(why);
     }

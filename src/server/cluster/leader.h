@@ -1,7 +1,7 @@
 // One epoch as sequencer. One thread packs entries into records and commits them, with a single
 // transaction in flight. While it waits for etcd, a second sends off whatever has grown to a
-// blob. A third confirms the epoch, on request and when idle. A fourth watches for a hung disk, and
-// resigns.
+// large blob. A third confirms the epoch, on request and when idle. A fourth watches for a hung
+// disk, and resigns.
 #pragma once
 
 #include <atomic>
@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "server/cluster/context.h"
+#include "server/cluster/crowd.h"
 
 namespace ahead::server::cluster {
 
@@ -66,11 +67,13 @@ class Leader {
   void pack_loop();
   Result<std::vector<Group>> take_ready();
   // Under `packing_`. Returns how many of the first groups are ready to commit.
-  Result<size_t> pack_and_ship(size_t most_inline);
+  Result<size_t> pack_and_ship();
   bool can_pack() const;
   Entries take_entries();
-  Group pack(Entries entries, Head after, size_t most_inline);
+  Group pack(Entries entries, Head after);
   void confirm_loop();
+  // Whether a transaction that begins after this call commits soon. That confirms the epoch too.
+  bool is_confirmed_by_a_commit();
   const char* reason_to_resign(std::chrono::milliseconds elapsed);
   void watch_loop();
   // Tries until etcd says whether the epoch is current, or for too long. False ends the epoch.
@@ -81,23 +84,26 @@ class Leader {
   const int handovers_in_vain_;
   const Hooks hooks_;
   const clockid_t applier_clock_;  // the processor time of the thread that takes committed entries
-  std::atomic<bool> waits_for_own_disk_ = false, has_handed_over_ = false;
+  std::atomic<bool> is_own_disk_behind_ = false, has_handed_over_ = false;
   Head head_;                              // the committing thread's
   std::chrono::milliseconds alone_for_{};  // the confirming thread's
   std::chrono::milliseconds standing_in_for_{}, holders_disk_idle_for_{};
   uint64_t holders_probes_ = 0;
   Position head_at_last_review_ = 0;
 
+  Crowd crowd_;
+
   std::mutex packing_;  // taken before the shared one
   std::deque<Group> groups_;
   Head packed_;
 
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
-  std::condition_variable to_pack_, to_confirm_, to_deliver_, to_watch_;
+  std::condition_variable to_pack_, to_confirm_, to_deliver_, to_watch_, commit_made_;
   std::deque<std::string> queue_;
   Clock::time_point queued_;  // its first
   size_t queued_bytes_ = 0;
   size_t groups_in_flight_ = 0;
+  uint64_t commits_begun_ = 0, commits_made_ = 0;
   bool committing_ = false, blob_due_ = false;
   std::vector<std::function<void()>> unconfirmed_;
   Committed committed_;

@@ -7,13 +7,13 @@
 
 #include "base/durable.h"
 #include "base/fd.h"
-#include "server/cluster/blob_files.h"
 #include "server/cluster/checksum.h"
 #include "server/cluster/etcd/process.h"
 #include "server/cluster/etcd/stored_keys.h"
 #include "server/cluster/etcd_log.h"
 #include "server/cluster/incarnation_file.h"
 #include "server/cluster/log_links.h"
+#include "server/cluster/records.h"
 
 namespace ahead::server::cluster {
 namespace {
@@ -63,26 +63,12 @@ bool belongs_to(const Store& store, const OldLog& log) {
   return !log.has_unconfirmed_sequencer && !terms.empty() && terms.back().first <= log.committed;
 }
 
-// ENOENT if this server was not among the majority that held some blob of it.
-Result<std::vector<std::string>> entries_of(const LogRecord& record, BlobFiles& blobs) {
-  std::string body = record.body;
-  for (const BlobName& name : record.blobs) {
-    const auto bytes = blobs.get(name);
-    AHEAD_TRY(bytes);
-    body += *bytes;
-  }
-  auto entries = decode<std::vector<std::string>>(body);
-  if (!entries || record.first + entries->size() != record.end.position + 1)
-    return Error{EIO, concat("entry ", record.first, " is damaged")};
-  return std::move(*entries);
-}
-
 Status save_recovery(const Store& store, const Recovery& recovery) {
   return replace_file(store.folder() + kRecoveryFile, encode_checksummed(recovery));
 }
 
 // Stops at the first entry that this disk lacks, with ENOENT if that is no sign of damage.
-Status play(const OldLog& log, BlobFiles& blobs, Store& store, Recovery& recovery) {
+Status play(const OldLog& log, BlobLog& blobs, Store& store, Recovery& recovery) {
   auto record = std::ranges::find_if(
       log.records, [&](const LogRecord& one) { return one.end.position > store.applied(); });
   for (const auto first = record; store.applied() < log.head.position; ++record) {
@@ -92,7 +78,8 @@ Status play(const OldLog& log, BlobFiles& blobs, Store& store, Recovery& recover
         !are_in_sequence({from, record + 1}, std::min(store.applied(), from->end.position - 1),
                          log.head))
       return Error{EIO, concat("the log lacks entry ", store.applied() + 1)};
-    const auto entries = entries_of(*record, blobs);
+    // ENOENT if this server was not among the majority that held some blob of it.
+    const auto entries = entries_of(*record, [&](const BlobName& name) { return blobs.get(name); });
     AHEAD_TRY(entries);
     if (record->end.position > log.committed && !std::exchange(recovery.has_unconfirmed, true))
       AHEAD_TRY(save_recovery(store, recovery));
@@ -116,7 +103,7 @@ Status recover_store(const std::string& folder, const std::string& blob_folder, 
   Recovery recovery{.founding = log.founding.id,
                     .raft_term = raft_term,
                     .has_unconfirmed = recovery_of(store).value_or(Recovery{}).has_unconfirmed};
-  BlobFiles blobs(blob_folder);
+  BlobLog blobs(blob_folder);
   const Status played = play(log, blobs, store, recovery);
   AHEAD_TRY(store.flush());
   recovery.is_whole = bool(played);

@@ -84,7 +84,8 @@ struct Node::Parts {
   EtcdLog etcd_log{etcd, config.etcd_prefix, config.runs_member() ? config.own_member() : "",
                    config.guest ? config.guest->name : ""};
   BlobStore blobs{folder + "/parcels", peers};
-  Context context{config, peers, etcd, etcd_log, blobs, host.peers};
+  RecentRecords recent;
+  Context context{config, peers, etcd, etcd_log, blobs, recent, host.peers};
   IncarnationFile incarnation{folder + "/memory", peers};
   const std::string passing = place_near_store(options.data + "/store", folder, "passing");
   Lender lender{passing};
@@ -111,7 +112,20 @@ struct Node::Parts {
     const auto share = store ? store->latest().get(share_key()) : std::nullopt;
     if (share)
       peers.publish([&](Report& self) { self.cluster_version = share->cluster_version(); });
-    if (store && store->uses_packs()) blobs.files().use_packs();
+  }
+
+  bool serve_quickly(const PeerRequest& request, std::shared_ptr<const void> owner,
+                     Peers::Answer answer) {
+    if (const auto* put = std::get_if<PutBlob>(&request)) {
+      blobs.receive({put->name, put->bytes, std::move(owner)},
+                    [answer = std::move(answer)](const Status& saved) {
+                      answer(saved ? Result(encode(Nothing{})) : saved.error());
+                    });
+      return true;
+    }
+    const auto* const get = std::get_if<GetRecords>(&request);
+    if (get) answer(encode(recent.get(*get)));
+    return get;
   }
 
   Result<std::string> serve(const AskReport&) { return encode(peers.view().self); }
@@ -120,11 +134,12 @@ struct Node::Parts {
     if (!log) return Error{EAGAIN, "its store is closed"};
     return encoded(log->confirmed_head());
   }
-  Result<std::string> serve(const PutBlob& put) {
-    AHEAD_TRY(blobs.receive(put.name, put.bytes));
-    return encode(Nothing{});
+  // The asker gives up on a blob that no server can read, and copies a store instead.
+  Result<std::string> serve(const GetBlob& get) {
+    const auto blob = blobs.log().get(get.name, true);
+    if (!blob) return Error{ENOENT, blob.error().message};
+    return encode(blob->bytes);
   }
-  Result<std::string> serve(const GetBlob& get) { return encoded(blobs.files().get(get.name)); }
   Result<std::string> serve(const GetChunk& get) { return encoded(lender.chunk(get.hash)); }
   Result<std::string> serve(const LendSnapshot& ask) { return encoded(lender.lend(ask.borrower)); }
   Result<std::string> serve(const ReadSnapshot& read) { return encoded(lender.read(read)); }
@@ -348,10 +363,11 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
       new Parts{std::move(options), self, *doubt, *credentials, *for_etcd, *peer_tls};
   std::unique_ptr<Node> node(new Node(std::unique_ptr<Parts>(parts)));
   if (!parts->options.host && parts->config.runs_member())
-    parts->blobs.files().link_into(linked_blobs(parts->options.data));
-  AHEAD_TRY(parts->peers.start([parts](const PeerRequest& request) {
+    parts->blobs.log().link_into(linked_blobs(parts->options.data));
+  const auto serve = [parts](const PeerRequest& request) {
     return std::visit([parts](const auto& asked) { return parts->serve(asked); }, request);
-  }));
+  };
+  AHEAD_TRY(parts->peers.start(serve, std::bind_front(&Parts::serve_quickly, parts)));
   // Holding the peer port shows that no other process is this server.
   AHEAD_TRY(remove_tree(parts->passing));
   AHEAD_TRY(make_folder(parts->passing));

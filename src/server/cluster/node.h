@@ -4,7 +4,7 @@
 //   <data>/cluster/memory     see incarnation_file.h
 //                  etcd/      its member's files
 //                  revoked    the removed servers' certificates, for its member
-//                  parcels/   see blob_files.h
+//                  parcels/   see blob_log.h
 //                  probe      see disk_health.h
 //                  passing/   stores on their way in or out; emptied at each start. It lies in
 //                             <data>/store if either folder has a disk of its own

@@ -92,7 +92,8 @@ Peers::Peers(const ClusterConfig& config, std::shared_ptr<Tls> tls, Report self)
   adopt(Membership(self_.membership));
 }
 
-Status Peers::start(Service service) {
+Status Peers::start(Service service, QuickService quick_service) {
+  quick_service_ = std::move(quick_service);
   service_ = std::move(service);
   const auto on_accept = [this](std::shared_ptr<Connection> connection) {
     if (!connection->peer().is_server()) {
@@ -310,9 +311,13 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
       if (self_.has_no_past && !config_.guest) enter(founding);
       if (founding == self_.founding_id) adopt(*told);
     }
-    return connection->send(encode(reply_with(call->id, encode(self_))));
+    return connection->send(Message::uncompressed(encode(reply_with(call->id, encode(self_)))));
   }
   lock.unlock();
+  const auto answer = [connection, id](const Result<std::string>& body) {
+    connection->send(Message::uncompressed(encode(reply_with(id, body))));
+  };
+  if (quick_service_ && quick_service_(call->request, bytes, answer)) return;
   if (const auto* add = std::get_if<AddServer>(&call->request)) {
     audit(*connection, AuditEvent::administration, "asks to add a server at ", add->address);
   } else if (const auto* remove = std::get_if<RemoveServer>(&call->request)) {

@@ -42,11 +42,16 @@ class Peers {
  public:
   // Answers every request but AskReport, on a pool of threads.
   using Service = std::function<Result<std::string>(const PeerRequest&)>;
+  // Gets each request first, on the thread that must never wait, and returns whether it has taken
+  // it. It then calls `answer`, from any thread. The request borrows from `owner`.
+  using Answer = std::function<void(const Result<std::string>&)>;
+  using QuickService =
+      std::function<bool(const PeerRequest&, std::shared_ptr<const void> owner, Answer answer)>;
 
   Peers(const ClusterConfig& config, std::shared_ptr<Tls> tls, Report self);
   ~Peers() { stop(); }
 
-  Status start(Service service);
+  Status start(Service service, QuickService quick_service = {});
   // Waits for the service's calls.
   void stop();
 
@@ -110,6 +115,7 @@ class Peers {
   const std::shared_ptr<Tls> tls_;
   const std::shared_ptr<Threads> threads_;
   Service service_;
+  QuickService quick_service_;
 
   mutable std::mutex mutex_;
   Report self_;

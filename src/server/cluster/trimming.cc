@@ -63,7 +63,7 @@ Status Trimmer::turn(std::stop_token stop, unsigned logs) {
   const Position held =
       std::max(view.self.released, view.self.store_open ? 0 : view.self.copying_from);
   const Position sweepable = std::min(control->trimmed, held);
-  context_.blobs.files().sweep(sweepable);  // at every turn: a blob may arrive after its trimming
+  context_.blobs.log().sweep(sweepable);  // at every turn: a blob may arrive after its trimming
 
   if (!view.self.leading || control->trimmed == control->head.position) return {};
   const auto retained = context_.etcd_log.retained_bytes(*control);
@@ -71,7 +71,7 @@ Status Trimmer::turn(std::stop_token stop, unsigned logs) {
   Position point =
       trim_point(view, last_released_, *retained, context_.config.retained_bytes / logs);
   // The log may take half of the room that users have left. A server that moves on is not given up.
-  const bool has_room = !is_nearly_full(context_.blobs.files().folder(), *retained) &&
+  const bool has_room = !is_nearly_full(context_.blobs.log().folder(), *retained) &&
                         std::ranges::none_of(view.heard, &Report::full);
   const Position needed = needed_from(view, control->trimmed);
   if (has_room && (*retained <= kMostLogForACopyBytes || needed > control->trimmed))

@@ -49,10 +49,14 @@ uint64_t Pack::size() const {
 }
 
 std::optional<uint64_t> Pack::append(std::string_view bytes, std::shared_ptr<const void> owner,
-                                     bool is_committed) {
+                                     bool is_committed, std::string header) {
   AHEAD_CHECK(!bytes.empty());
   const std::lock_guard lock(mutex_);
   if (is_sealed_) return std::nullopt;
+  if (!header.empty()) {
+    const auto kept = std::make_shared<const std::string>(std::move(header));
+    unwritten_.push_back({std::exchange(size_, size_ + kept->size()), *kept, kept});
+  }
   const uint64_t offset = std::exchange(size_, size_ + bytes.size());
   unwritten_.push_back({offset, bytes, std::move(owner)});
   if (!is_committed) uncommitted_.insert(offset);

@@ -44,9 +44,9 @@ class Pack {
 
   // Gives the piece its offset, and never waits for the disk. Nothing if the pack is full or
   // sealed, or has failed. Without an `owner`, the bytes must last until a sync() of them has
-  // returned.
+  // returned. A `header` goes just before that offset.
   std::optional<uint64_t> append(std::string_view bytes, std::shared_ptr<const void> owner,
-                                 bool is_committed);
+                                 bool is_committed, std::string header = {});
   // For a single server's log, whose entries all commit, and which must finish a write in the file
   // in which it began. The bytes must last until a sync() of them has returned.
   uint64_t append_even_if_sealed(std::string_view bytes);

@@ -23,6 +23,7 @@ constexpr const char* kFolders[] = {"/store", "/parcels"};
 struct File {
   Fd fd;  // keeps its bytes and its inode's number after it has been removed
   off_t synced = 0;
+  std::optional<std::string> synced_bytes;  // of one that is also overwritten
   bool has_lost_pages = false;  // as Linux does when a sync fails, though the next one succeeds
 };
 using Names = std::map<std::string, ino_t>;
@@ -60,6 +61,28 @@ bool is_ours(const std::string& path) {
 }
 
 bool is_the_logs(std::string_view path) { return path.find("/parcels/") != path.npos; }
+
+bool is_overwritten(std::string_view path) { return path.find("/parcels/small-") != path.npos; }
+
+void note_synced(File& file, bool keeps_bytes) {
+  file.synced = status_of(file.fd.get()).st_size;
+  if (keeps_bytes) file.synced_bytes = *read_file(link_of(file.fd.get()));
+}
+
+// Each sector that has changed since the last sync is either old or new, or else spoiled whole.
+void tear(std::string& bytes, std::string synced) {
+  constexpr size_t kSector = 512;
+  if (machine.dice() % 2) bytes.resize(std::min(bytes.size(), synced.size()));
+  synced.resize(bytes.size());
+  for (size_t at = 0; at < bytes.size(); at += kSector) {
+    const size_t size = std::min(kSector, bytes.size() - at);
+    if (bytes.compare(at, size, synced, at, size) == 0) continue;
+    const uint64_t fate = machine.dice() % 16;
+    count("sectors torn", fate < 3);
+    if (fate < 2) bytes.replace(at, size, synced, at, size);
+    if (fate == 2) bytes.replace(at, size, size, '?');
+  }
+}
 
 // 0 if it has just gone.
 ino_t keep(const std::string& path) {
@@ -99,7 +122,9 @@ Names surviving_names(const std::string& folder) {
 void copy_what_survives(const File& file, const std::string& path) {
   std::string bytes = *read_file(link_of(file.fd.get()));
   const size_t synced = std::min<size_t>(file.synced, bytes.size());
-  if (machine.loses_power) {
+  if (machine.loses_power && is_overwritten(path)) {
+    tear(bytes, file.synced_bytes.value_or(""));
+  } else if (machine.loses_power) {
     count("bytes lost with the power", bytes.size() - synced);
     // Its length may have reached the disk without its bytes.
     const bool has_zeros =
@@ -107,8 +132,9 @@ void copy_what_survives(const File& file, const std::string& path) {
     bytes.replace(synced, bytes.npos, has_zeros ? bytes.size() - synced : 0, '\0');
   }
   AHEAD_CHECK(write_all(open_file(path, O_WRONLY | O_CREAT)->get(), bytes));
-  machine.files.at(keep(path)).synced =
-      static_cast<off_t>(machine.loses_power ? bytes.size() : synced);
+  File& copy = machine.files.at(keep(path));
+  copy.synced = static_cast<off_t>(machine.loses_power ? bytes.size() : synced);
+  if (is_overwritten(path)) copy.synced_bytes = machine.loses_power ? bytes : file.synced_bytes;
 }
 
 std::string make_data_folder() {
@@ -139,7 +165,7 @@ int sync_file(int fd) {
   if (!S_ISDIR(status_of(fd).st_mode)) {
     File& file = machine.files.at(keep(link_of(fd)));
     file.has_lost_pages |= fails;
-    if (!file.has_lost_pages) file.synced = status_of(fd).st_size;
+    if (!file.has_lost_pages) note_synced(file, is_overwritten(path));
   } else if (!fails) {
     machine.synced_names[path] = names_in(path);
   }
@@ -225,7 +251,8 @@ void sync_all() {
   const std::lock_guard lock(mutex);
   for (const char* folder : kFolders)
     machine.synced_names[machine.data + folder] = names_in(machine.data + folder);
-  for (auto& [inode, file] : machine.files) file.synced = status_of(file.fd.get()).st_size;
+  for (auto& [inode, file] : machine.files)
+    note_synced(file, is_overwritten(path_of(file.fd.get())));
 }
 
 extern "C" int fsync(int fd) { return sync_file(fd); }
@@ -242,6 +269,18 @@ extern "C" ssize_t write(int fd, const void* bytes, size_t size) {
     file->second.has_lost_pages = false;
   if (!strikes(Fault::full, fd)) return ::syscall(SYS_write, fd, bytes, size);
   if (size > 1 && machine.dice() % 2) return ::syscall(SYS_write, fd, bytes, size / 2);
+  errno = ENOSPC;
+  return -1;
+}
+
+extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t at) {
+  const std::lock_guard lock(mutex);
+  const std::string path = path_of(fd);
+  if (!is_overwritten(path)) return ::syscall(SYS_pwrite64, fd, bytes, size, at);
+  step(path);
+  count("files filled in advance");
+  if (!strikes(Fault::full, fd)) return ::syscall(SYS_pwrite64, fd, bytes, size, at);
+  if (machine.dice() % 2) return ::syscall(SYS_pwrite64, fd, bytes, size / 2, at);
   errno = ENOSPC;
   return -1;
 }

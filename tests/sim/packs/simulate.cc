@@ -8,7 +8,7 @@
 #include <random>
 
 #include "base/durable.h"
-#include "server/cluster/blob_files.h"
+#include "server/cluster/records.h"
 #include "server/store/collection.h"
 #include "server/store/scrub.h"
 #include "server/store/sweep.h"
@@ -20,6 +20,7 @@ namespace ahead::sim {
 namespace {
 
 using namespace server;
+using cluster::BlobLog;
 using cluster::BlobName;
 using disk::Fault;
 namespace stdfs = std::filesystem;
@@ -64,6 +65,7 @@ class Server {
     disk::crash();
     disk::set_fault(Fault::none);
     data_ = disk::reboot();
+    if (!is_alone_) change_disk();
   }
 
   void check_the_end() {
@@ -109,6 +111,30 @@ class Server {
  private:
   static void must(const auto& outcome) {
     if (!outcome) fail_with(outcome.error().message);
+  }
+
+  // It may come back with an empty disk, or with an old copy of its own. It has then forgotten what
+  // it acknowledged since, and all that it still has must be right.
+  void change_disk() {
+    const std::string stash = scratch_folder() + "/stash";
+    const uint64_t roll = below(100);
+    if (roll < 15) {
+      stdfs::remove_all(stash);
+      stdfs::copy(data_, stash, stdfs::copy_options::recursive);
+      stashed_ = {log_.size(), released_};
+    } else if (roll < 35) {
+      const bool is_old = roll < 30 && stashed_.records > 0;
+      count(is_old ? "old disks" : "empty disks");
+      for (const char* part : {"/store", "/parcels"}) {
+        stdfs::remove_all(data_ + part);
+        stdfs::create_directory(data_ + part);
+        if (is_old) stdfs::copy(stash + part, data_ + part);
+      }
+      disk::sync_all();
+      if (!is_old) stashed_ = {};
+      released_ = stashed_.released;
+      for (size_t i = stashed_.records; i < log_.size(); i++) log_[i].was_acknowledged = false;
+    }
   }
 
   // The read must not hide a row that still refers to a pack.
@@ -159,10 +185,11 @@ class Server {
       if (record.last() <= store_->applied()) continue;
       expect(!is_alone_ || !record.was_acknowledged, "entry ", record.last(), " was lost");
       for (size_t i = 0; i < record.names.size(); i++) {
-        const auto bytes = blobs_->get(record.names[i]);
-        expect(bytes ? *bytes == record.blobs[i] : !record.was_acknowledged || has_rotted_,
+        const auto blob = blobs_->get(record.names[i]);
+        expect(blob ? blob->bytes == record.blobs[i] : !record.was_acknowledged || has_rotted_,
                "a blob of entry ", record.first, " was lost");
-        if (!bytes) must(blobs_->put(record.names[i], record.blobs[i]));
+        if (!blob) must(put(record.names[i], record.blobs[i]));
+        count("blobs found after a restart", bool(blob));
       }
       must(apply(record));
     }
@@ -174,13 +201,14 @@ class Server {
     snapshot_.reset();
     lone_log_.reset();
     store_.reset();
-    late_writes_.clear();
     blobs_.reset();
+    late_write_ = {};
   }
 
   Status act() {
     const uint64_t roll = below(100);
     trace("acts by ", roll);
+    if (roll < 8 && !is_alone_) return write_a_little();
     if (roll < 45) return write(percent(head_ == 0 ? 50 : 20));
     if (roll < 55) return trim();
     if (roll < 70) return begin_sweep();
@@ -232,15 +260,17 @@ class Server {
     entry.add({inode_key(ino), encode(row)});
   }
 
-  Record& make_record(bool upgrades) {
+  Record& make_record(bool upgrades, bool is_little = false) {
     Record& record = log_.emplace_back(Record{.first = head_ + 1});
-    for (uint64_t entries = 1 + below(3); entries > 0; entries--, head_++) {
+    for (uint64_t entries = is_little ? 1 : 1 + below(3); entries > 0; entries--, head_++) {
       EntryWriter entry;
       if (upgrades) entry.add({share_key(), encode(ShareRow{.raised_to = kPacksVersion})});
-      for (int files = one_of({1, 1, 4, 8, 30}); files > 0; files--) change_a_file(entry);
+      for (int files = is_little ? 0 : one_of({1, 1, 4, 8, 30}); files > 0; files--)
+        change_a_file(entry);
+      if (is_little) entry.add({xattrs_key(Ino::root), noise(1 + below(9000))});
       record.entries.push_back(entry.finish());
     }
-    const std::string body = is_alone_ ? std::string() : encode(record.entries);
+    const std::string body = is_alone_ ? std::string() : cluster::body_of(record.entries);
     for (size_t at = 0; at < body.size(); at += kBlobBytes)
       record.names.push_back(
           cluster::name_for(head_, record.blobs.emplace_back(body.substr(at, kBlobBytes))));
@@ -255,12 +285,18 @@ class Server {
     std::vector<std::function<Status()>> puts;
     for (const Record* record : records) {
       for (size_t i = 0; i < record->names.size(); i++) {
-        const auto bytes = std::make_shared<const std::string>(record->blobs[i]);
-        const auto slot = blobs_->reserve(record->names[i], *bytes, is_late ? bytes : nullptr);
-        (is_late ? late_writes_ : puts).emplace_back([=, this, name = record->names[i]] {
-          // A follower that fails is sent the blob again.
-          const Status put = blobs_->put(name, *bytes, slot);
-          return put || is_late ? put : blobs_->put(name, *bytes);
+        const auto blob = cluster::Blob::own(record->names[i], record->blobs[i]);
+        if (is_late) {
+          blobs_->append(blob, [this](const Status& saved) {
+            const std::lock_guard lock(mutex_);
+            if (late_write_) late_write_ = saved;
+          });
+          continue;
+        }
+        // A follower that fails is sent the blob again, and so is one whose answer was lost.
+        puts.emplace_back([this, blob, is_resent = percent(10)] {
+          const Status saved = put(blob.name, blob.bytes);
+          return saved && !is_resent ? saved : put(blob.name, blob.bytes);
         });
       }
     }
@@ -277,20 +313,44 @@ class Server {
     return {};
   }
 
+  // Enough of them, one after another, for their file to be filled in advance.
+  Status write_a_little() {
+    for (uint64_t left = below(30); left > 0; left--) {
+      Record& record = make_record(false, true);
+      AHEAD_TRY(put(record.names[0], record.blobs[0]));
+      record.was_acknowledged = !disk::has_crashed();
+      AHEAD_TRY(apply(record));
+    }
+    return {};
+  }
+
+  void save() {
+    blobs_->save(BlobLog::Kind::small);
+    blobs_->save(BlobLog::Kind::large);
+  }
+
+  Status put(const BlobName& name, std::string_view bytes) {
+    const auto saved = std::make_shared<std::promise<Status>>();
+    blobs_->append(cluster::Blob::own(name, std::string(bytes)),
+                   [saved](const Status& status) { saved->set_value(status); });
+    save();
+    return saved->get_future().get();
+  }
+
   Status apply(const Record& record) {
     if (is_alone_) return lone_log_->append(record.first, record.entries);
     const auto stretches = blobs_->note_committed(record.names, record.first, record.entries);
     count("stretches in the log's packs", stretches.size());
     AHEAD_TRY(store_->apply(record.first, record.entries, {}, stretches));
-    if (store_->uses_packs()) blobs_->use_packs();
     return {};
   }
 
   Status cut_a_commit_short() {
     if (is_alone_) return {};
     count("commits cut short");
-    const std::string bytes = noise(kLeastPackedPieceBytes).append(kNeverCommitted);
-    return blobs_->put(cluster::name_for(head_ + 1, bytes), bytes);
+    const std::string bytes =
+        noise(percent(70) ? kLeastPackedPieceBytes : 100).append(kNeverCommitted);
+    return put(cluster::name_for(head_ + 1, bytes), bytes);
   }
 
   Status trim() {
@@ -299,7 +359,8 @@ class Server {
     if (!disk::has_crashed()) released_ = *durable;
     if (is_alone_) return lone_log_->release(*durable), Status{};
     blobs_->sweep(*durable);
-    for (const auto& put : std::exchange(late_writes_, {})) AHEAD_TRY(put());
+    save();
+    AHEAD_TRY(late_write_);
     blobs_->sweep(*durable);
     return {};
   }
@@ -437,8 +498,13 @@ class Server {
   std::mutex mutex_;
   std::unordered_map<Hash, std::string> all_chunks_;
 
-  std::optional<cluster::BlobFiles> blobs_;
-  std::vector<std::function<Status()>> late_writes_;
+  struct {
+    size_t records = 0;
+    Position released = 0;
+  } stashed_;  // as things stood when the disk was copied
+
+  std::optional<BlobLog> blobs_;
+  Status late_write_;  // the first failure of one that nobody waited for
   std::unique_ptr<Store> store_;
   std::optional<LoneLog> lone_log_;
   std::shared_ptr<const State> snapshot_;

@@ -35,11 +35,6 @@ TEST_F(HangDetectorTest, ADiskThatFinishesNothingHasHung) {
   EXPECT_LE(time_to_resign([&](auto now) { probe_every(150ms, peer, now); }), 3600ms);
 }
 
-TEST_F(HangDetectorTest, ItIsSoonerSaidWhileCommitsWaitForIt) {
-  signs.commits_wait_for_disk = true;
-  EXPECT_LE(time_to_resign([&](auto now) { probe_every(150ms, peer, now); }), 600ms);
-}
-
 TEST_F(HangDetectorTest, ItIsSoonerSaidWhileAReadIsStuck) {
   ReadWatch watch;
   const ReadWatch::Read stuck(watch);

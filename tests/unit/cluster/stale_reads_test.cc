@@ -73,7 +73,8 @@ struct StaleReads : testing::Test {
   etcd::Client etcd{credentials, [this] { return std::vector{member.address()}; }};
   EtcdLog etcd_log{etcd, "", ""};
   BlobStore blobs{folder, peers};
-  const Context context{config, peers, etcd, etcd_log, blobs};
+  RecentRecords recent;
+  const Context context{config, peers, etcd, etcd_log, blobs, recent};
 };
 
 TEST_F(StaleReads, ADeposedSequencerConfirmsNothing) {

@@ -11,7 +11,7 @@ std::atomic<uint64_t> last_question = 0;
 
 Question::Question(const PeerRequest& request)
     : id(++last_question),
-      message(encode(PeerCall{.id = id, .request = request})),
+      message(Message::uncompressed(encode(PeerCall{.id = id, .request = request}))),
       lane(std::holds_alternative<PutBlob>(request) ? Lane::bulk : Lane::urgent) {}
 
 void PeerLink::call(const Question& question, Done done) {

@@ -157,6 +157,36 @@ struct GetBlob {
   AHEAD_FIELDS(name)
 };
 
+// These two are also values in etcd: see server/cluster/etcd_log.h.
+struct Head {
+  Position position = 0;
+  uint64_t offset = 0;  // how many bytes the log has ever held
+
+  bool operator==(const Head&) const = default;
+  AHEAD_FIELDS(position, offset)
+};
+
+struct LogRecord {
+  Position first = 0;
+  Head end;
+  // The encoded entries are either here, or cut up into blobs.
+  std::string body;
+  std::vector<BlobName> blobs;
+
+  AHEAD_FIELDS(first, end, body, blobs)
+};
+
+// For the sequencer of that epoch: some of the records that it has committed, beginning with the
+// entry that follows `after`. None if it does not remember that one.
+struct GetRecords {
+  using Answer = std::vector<LogRecord>;
+  FoundingId founding{};
+  Epoch epoch{};
+  Position after = 0;
+
+  AHEAD_FIELDS(founding, epoch, after)
+};
+
 // To mend a damaged one.
 struct GetChunk {
   using Answer = std::string;
@@ -328,7 +358,8 @@ using PeerRequest =
     std::variant<AskReport, PutBlob, GetBlob, GetChunk, LendSnapshot, ReadSnapshot, ReturnSnapshot,
                  AddServer, RemoveServer, AskHead, ExchangeTables, AskVolumes, FreezeVolume,
                  GetEntries, ManageVolume, AskGhost, TakeCut, PauseVolumes, ReleaseVolumes, AskSite,
-                 AskCut, GetLog, TellCuts, FreezeStandby, PromoteStandby, CloseSite, HaltSite>;
+                 AskCut, GetLog, TellCuts, FreezeStandby, PromoteStandby, CloseSite, HaltSite,
+                 GetRecords>;
 
 struct PeerCall {
   FormatVersion version = kNewestVersion;  // the caller's
