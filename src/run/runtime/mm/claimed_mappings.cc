@@ -232,12 +232,14 @@ void doubt_claimed_mappings() {
 
 void move_to_mount(const void* start, size_t length) {
   if (!mapping_summary().has_claimed_files) return;
-  for (;;) {
+  const auto next_file = [&]() -> ClaimedFile* {
     const std::span<Mapping> range = mappings_in(start, length);
     const auto next = std::ranges::find_if(range, &Mapping::is_claimed);
-    if (next == range.end()) break;
-    ClaimedFile& file = *next->region->file;
-    if (retry_on_restart([&] { return move_file(file); }) < 0)
+    return next == range.end() ? nullptr : next->region->file;
+  };
+  while (next_file()) {
+    // Another thread may have unmapped it before a second try.
+    if (retry_on_restart([&] { return next_file() ? move_file(*next_file()) : 0; }) < 0)
       die("cannot map a file through the mount");
   }
   program().mappings->claims.must_move &= mapping_summary().has_claimed_files;
