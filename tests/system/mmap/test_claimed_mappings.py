@@ -128,10 +128,9 @@ while flag[0] == ord("0"): pass"""))
 def test_stores_that_a_quota_refuses_fail_msync_and_spare_the_original(lab):
     """P22, P99."""
     office = lab.client("office", "4ms")
-    office.plain("head -c 2M /dev/urandom >original; truncate -s 2M copy")
-    ahead(f"quota set {lab.folder} / 2200KiB")
+    office.plain("head -c 1M /dev/urandom >original; truncate -s 3M copy")
+    ahead(f"quota set {lab.folder} / 1200KiB")
     job = office.run(pausing_python(lab, """copy = mmap.mmap(os.open("copy", os.O_RDWR), 0)
-copy[:] = open("original", "rb").read()
-copy.flush(), os.remove("original")"""), status=None)
-    saved = office.plain("cat original copy 2>/dev/null | wc -c; ls", status=None).output
-    assert (job.status, saved) == (0, f"{2 << 20}\ncopy\n") or ("quota" in job.errors and "original" in saved), job.errors
+copy[:] = open("original", "rb").read() * 3
+copy.flush(), os.remove("original")"""), status=1)
+    assert "quota" in job.errors and (office.mount / "original").exists()
