@@ -52,11 +52,25 @@ LMDB holds a robust mutex throughout each write, so moving for that would have l
 
 - `munmap` kept the hold on a claimed file, and with it the grant. The process had no mapping left, so it no longer closed its pages before calls on the mount, and eight programs that map, write and rename at once deadlocked. The test of that found it.
 - mold still waited after all this: a stale register of `getrusage` pointed into its output. That had only pinned a process before, and now moved its file for good.
+- Our test of a full quota failed in two runs of nineteen, with the copy whole. Its stores and the removal of the original had shared a batch, which fitted the quota as a whole.
 - The model, `simulate-claims`, was written after the runtime's code and before its first run. It found no fault in the rules. It shows that each of six is needed, and nothing about checkpoints, signals or page protection, which only the system tests and `--chaos` try.
 
 ## What it gained
 
-These are single runs over 60 ms with relayed output, on four cores of a machine with several times as much to run as it had cores. So trust the counts, and take the seconds only for their order of magnitude. They are measured inside the program, and leave out the last confirmation.
+All of this is over 60 ms with relayed output, on four cores of a machine with several times as much to run as it had cores. So trust the counts, and take the seconds only for their order of magnitude.
+
+First, the ranges of three runs of whole scripts. The two versions were not run in turn, and the later one also guesses free space and knows each call's pointers. Before those two changes, mold still took 7.0 to 7.7 s, and SQLite 0.5 to 0.9.
+
+| Seconds | Local disk | 989d9ddd | Claimed | The same, with a virtual machine's defaults |
+|---|---|---|---|---|
+| 16 inserts into SQLite in WAL mode, four at a time | 0.11 to 0.21 | 29.6 to 32.4 | 0.24 to 0.28 | 0.37 to 0.43 |
+| One read-only byte is mapped, and 150 files are looked at | 0.09 to 0.13 | 10.8 to 11.3 | 0.28 to 0.31 | 0.50 to 0.83 |
+| 20 links by mold | 0.58 to 0.91 | 5.7 to 7.2 | 0.99 to 1.25 | 1.33 to 1.46 |
+| 80 tests add to coverage profiles, half of them through a mapping | 0.93 to 1.11 | Not run | 1.30 to 1.48 | 2.8 to 3.2 |
+
+What a virtual machine adds to the second row is not the mapping's: with `MAP_PRIVATE` it took 0.56 s against 0.61. In the last row no process waited for a mapped file either, and we did not find the cause.
+
+These are single runs, measured inside the program, so they leave out the last confirmation:
 
 | | Local disk, s | In a job, s | Checkpoints | Waits for the mount |
 |---|---|---|---|---|
