@@ -34,6 +34,15 @@ Link::Link(asio::io_context& io, Options options)
                     options_.on_changes, seen_, options_.dialer}),
       seen_(options_.seen_earlier[options_.volume]),
       last_contact_(Clock::now()) {
+  // A link that has no Router, as in the lab's load, keeps track of promotions by itself.
+  if (!options_.promotion) {
+    const auto own = std::make_shared<Promotion>();
+    options_.promotion = own.get();
+    options_.on_promotion = [this, own](const Promotion& later) {
+      *own = later;
+      if (was_welcomed()) leave_site(false);
+    };
+  }
   std::random_device random;
   session_id_ = options_.session;
   if (session_id_ == SessionId{}) session_id_ = SessionId{uint64_t{random()} << 32 | random()};
