@@ -24,8 +24,8 @@ A plain program that finds such a path elsewhere, as in a script, uses the machi
 A JVM stores to a shared mapping of `/tmp/hsperfdata_USER/PID` all the time, and each store waits for the process's guesses. `jps` does read that file, so the waits are true ones.
 The job now gives `ENODEV` for that mapping, and the JVM silently uses private memory. `shares_java_counters` allows it again.
 
-Three runs of `javac` took 7.6 s, with 3.2 s of waits for those stores. Afterwards they took 6.2 s, with none. But the JVM's threads then waited 4.8 s for their looks at `/proc`, which the stores had hidden.
+Three runs of `javac` took 7.6 s, with 3.2 s of waits for those stores. Afterwards they took 6.2 s, with none. But the JVM's threads then waited 4.8 s for their looks at `/proc`, which the stores had hidden. With those looks logged too, the three took 3.9 s.
 
 ## Locks on the share
 
-Forty rounds of a lock, an append and an unlock took no turn with `ln`, with `mkdir`, or with `flock 9` in a subshell. With `flock FILE COMMAND` they took 66. The unlock at that program's exit has no checkpoint, and the next program's looks at local disk then each begin a turn: the looks are the cause, and not the lock.
+Forty rounds of a lock, an append and an unlock took no turn with `ln`, with `mkdir`, or with `flock 9` in a subshell. With `flock FILE COMMAND` they took 66. The unlock at that program's exit has no checkpoint, and the next program's looks at local disk then each begin a turn: the looks are the cause, and not the lock. Since one barrier serves all such looks, it takes one turn, and 0.6 s instead of 5.0.

@@ -21,7 +21,7 @@ def test_the_time_before_a_rollback_counts_towards_the_limit(lab, soft, hard, en
 resource.setrlimit(resource.RLIMIT_CPU, ({soft}, {hard})), resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 def used(): return time.clock_gettime(-8)
 while used() < 1.6: pass
-pause(), time.sleep(0.2)
+pause()
 if "{OLD}" in open("header").read(): time.sleep(999)
 start = used()
 while used() < start + 1.8: pass
