@@ -28,24 +28,53 @@ The guesses stay in the batch, each with the number of its stamp. A stamp that h
 
 | | Gain | Cost |
 |---|---|---|
-| Leave covered guesses off the wire | At most their 1.3 of the 3.5 MB that a recorded build of 20 blocks sends before compression, which makes 0.7 MB of the whole. The servers' decoding, about 0.04 s a build | A round trip more before each rollback, and the batches behind are sent again. The servers no longer know which files were read. Not built |
-| Count a stamp as a read of the whole directory | 0.01 s a build | A colleague's edit of any other file there is restamped or late, and so rolls back more than before |
+| Leave covered guesses off the wire | At most their 1.3 of the 3.5 MB that a recorded build of 20 blocks sends before compression, which makes 0.7 MB of the whole. The servers' decoding, by our estimate 0.04 s a build | A round trip more before each rollback, and the batches behind are sent again. The servers no longer know which files were read. Not built |
+| Count a stamp as a read of the whole directory | An estimated 0.01 s a build | A colleague's edit of any other file there is restamped or late, and so rolls back more than before |
 | Keep the reads in a list for each directory, until somebody changes it | | Chosen. Most lists are never looked at. One that is 30 s old, or 1 s old under 64 MiB of them, becomes a read of the whole directory |
 
 So twin sequencers, with and without stamps, must agree byte for byte, and `simulate-stamps` checks that. They agreed on 12,000 seeds. Two of the first 3,000 had differed in a private mark, and the cause
 was not a stamp: `ReadTimes` rounds up by under a microsecond, by the order in which it is told. The simulator's times are now whole microseconds.
 
-## What each change gained
+## Where the time goes
 
-`bench/builds_at_once.py --builds 12 --build-time 0s --full 100 --cold 0`, one run each on a machine with a load average of 160. Processor seconds for a build of 460,000 steps.
+On a quiet machine of 32 cores, which ran three servers and the load. 989d9ddd and 7a07f5ed took turns, three runs each, so the second has the stamps but not the log of blobs.
 
-| | The sequencer's thread | All three servers |
-|---|---|---|
-| Before | 0.48 | 2.23 |
-| Prefetching 16 to 32 steps ahead within a batch, and huge pages by steps; not taken apart | 0.41 | 1.90 |
-| And stamps | 0.22 | 1.67 |
+    bench/builds_at_once.py BIN --builds 32 --build-time 0s --full 100 --cold 0 --time 10s --rtt 20ms --threads 8
 
-The row cache was not enlarged. A stamped build needs its directories' rows and its outputs', about a tenth of what it did.
+| One volume, saturated | 989d9ddd | 7a07f5ed | The limit |
+|---|---|---|---|
+| Full builds a second | 2.06, 2.11, 2.37 | 6.42, 6.65, 6.85 | About 20 |
+| The typical batch, ms | 321, 369, 369 | 108, 110, 115 | 21 with no queue |
+| The slowest 1%, ms | 783, 814, 847 | 269, 285, 291 | |
+| Processor seconds for a build: all three servers | 2.33, 2.62, 2.74 | 1.19, 1.19, 1.26 | About 0.2 |
+| The sequencer's thread | 0.41, 0.46, 0.47 | 0.14, 0.15, 0.15 | About 0.05 |
+| Loading rows for it | 0.55 to 0.65 | 0.045 | 0 |
+| etcd, blobs, peers and the committer | 0.75 to 0.87 | 0.46 to 0.53 | |
+| Applying, flushing and compacting rows | 0.51 to 0.60 | 0.43 | |
+| Connections | 0.08 to 0.09 | 0.075 | |
+
+The limits are counted, not measured. For the thread: 460,000 steps decoded once at 10 ns, 27,000 mutations at 1 µs, 11 MB hashed at 1.5 GB/s, and 15,000 rows encoded at 0.3 µs.
+For all servers, add those rows three times at 0.4 µs, and 11 MB compressed, encrypted twice and written three times at about 0.1 s.
+
+The thread is 96 to 98% busy before and after, so the slowest batches are those that queue for it. The compaction includes that of the checkouts, which end just before the builds begin.
+
+| Other measures | 989d9ddd | 7a07f5ed | The aim |
+|---|---|---|---|
+| One real warm build, over its processor time on local disk: the busiest thread | 0.0064, 0.0068, 0.0076 | 0.0031, 0.0031, 0.0032 | 0.0021, missed |
+| The same, all servers | 0.0208, 0.0219, 0.0232 | 0.0143, 0.0184, 0.0189 | 0.010, missed |
+| 100 builds of 18 s in one volume, mixed, 60 ms away; one run | Needs twice its limit | A full build 18.2 s; batches 82 ms, slowest 1% 196 ms | Within 10% |
+| 70 such builds, and the sequencer is killed; one run | | Stall 0.52 s, slowest batch 1.0 s, backlog for 1 s | 0.5, 1.5, 3 |
+
+**Each change by itself.** With `--no-stamps`, one run gave 2.5 builds a second and 0.39 s on the thread. So prefetching within a batch, huge pages and cheaper decoding gain at most a sixth together, and were not taken apart.
+Stamps gain the rest. The row cache was not enlarged: 32 workspaces overflowed it, which is the loading above, and a stamped build reads only its directories' rows and its outputs'.
+
+**What stands in the way.**
+
+- The thread is still the limit of a volume, and no part of it is over an eighth. In a profile before the last tuning, decoding the steps twice took 11%, the tables of reads 14%, and finding rows 10%. Most of the rest is spread
+  over 23,000 small writes, each of which is planned, timed and checked by itself. Merging a file's writes in the job would remove seven in eight.
+- A lone real build costs the thread 0.32 s, twice what one of a crowd does. We did not find out why. Its batches are smaller, and it meets cold processor caches at each.
+- RocksDB is now a third of all. Keeping new rows in a table and ingesting them as sorted files was not built.
+- Guesses about another volume carry no stamps to it.
 
 ## What failed
 

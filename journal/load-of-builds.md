@@ -20,6 +20,15 @@ another limit: the sequencer's one thread. Real builds cannot be the load, since
 
 The script makes the same kinds of step in the same order, and a full build has 460,000, where the recording would have 550,000. Fewer absent names repeat in its larger batches.
 
+**What it costs the servers,** at 989d9ddd on a quiet machine of 32 cores, in three runs each:
+
+| Processor seconds for a full build | A real one, alone | One of 32 simulated ones |
+|---|---|---|
+| All three servers | 1.9 to 2.3 | 2.3 to 2.7, of which 0.6 loads rows that the crowd has pushed out |
+| The sequencer's thread | 0.60 to 0.74 | 0.41 to 0.47, or 0.47 to 0.54 for a real build's number of steps |
+
+So the load is about right for the servers as a whole, and a quarter too kind to that thread. With [stamps](folder-stamps.md) it is kinder still: 0.15 against 0.32.
+
 **What is checked.** Every output's size and hash in its verdict. That a guess about a shared header fails if the header's edit was confirmed before the batch was sent, and fails only if an edit is
 saved or on its way, with a correction. That no other step fails, and that the batches behind a failed one are skipped. Every inode and content that a client with an empty cache fetches.
 
