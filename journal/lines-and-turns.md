@@ -5,7 +5,7 @@ A terminal is trusted with 16 KiB, and a turn's lines are 29 KB.
 
 ## Each change by itself
 
-The full build on 32 quiet cores, one build each. Local disk took 3.8 to 4.2 s, and 4.6 beside the last row. These are for choosing; the comparison in turn is in [the table](where-the-time-goes.md).
+The full build on 32 quiet cores, one build each. Local disk took 3.8 to 4.2 s, and 4.6 beside the last row. The last row and the row of drafts are from a second such machine.
 
 | | Seconds | Turns | Flight; gap, ms | In the gap: effects; preparing |
 |---|---|---|---|---|

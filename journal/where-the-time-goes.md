@@ -16,7 +16,7 @@ Phases come from the results' modification times, the cores' shares from `/proc/
 
 ## Before: the table that we chose by
 
-The programs are those of 84eb8382. The column under `ahead run` has the old wait for room. One or two builds each.
+The programs are those of 84eb8382, with the trace's new spans. Under `ahead run` a switch brought back the old wait for room. One or two builds each.
 
 | | Local disk | `ahead shell` | `ahead run`, terminal |
 |---|---|---|---|
@@ -40,6 +40,28 @@ No core was slower, and nothing failed.
 
 **What we chose.** Under `ahead run` the cores mostly waited, so we changed how a build's processes coordinate: [lines-and-turns](lines-and-turns.md). In the shell they were busy, with 28 core-seconds more to do, and the idle time that is ours is nearly all sleep on the job's lock.
 
+## After
+
+The programs have the changes of [lines-and-turns](lines-and-turns.md). One build each, on another such machine, so these are not a comparison in turn. The shell's path has not changed: four builds took 5.15 to 5.99 s.
+
+| | Local disk | `ahead run`, terminal | ... while a colleague edits |
+|---|---|---|---|
+| Seconds; over the limit | 4.00; 4.63 beside the last column | 9.55; 1.9 | 11.3; 2.3 |
+| First object, s | 0.17 | 0.33 | 0.67 |
+| Objects: 50%, 90%, last | 1.77, 3.08, 3.52 | 4.40, 7.99, 8.58 | 5.17, 9.43, 10.5 |
+| Blocks' archives: 50%, 90%, last | 2.21, 3.32, 3.54 | 5.48, 8.55, 8.68 | 6.08, 10.3, 10.6 |
+| Linked and checked; saving after that | 3.99 | 9.46; 0.07 | 11.2; 0.07 |
+| Up to 90% of the objects, core-seconds: user; system | 62; 28 | 88; 59 | 85; 52 |
+| ... waiting for disk | 0.1 | 1.7 | 1.6 |
+| ... idle; of that with no thread ready to run | 6; 1 | 103; 85 | 158; 132 |
+| Sending, at the link's rate, s | | 0.03 | 0.03 |
+| Supervisor; daemons; servers, core-seconds | | 3.5; 1.0; 5.4 | 3.2; 1.1; 6.8 |
+| Processes waited, s | | 104 for a turn, 20 for the job's lock | 160 for a turn, 13 for the colleague, 12 for the lock |
+| Turns; forks | | 82; 18,400 | 103; 16,600 |
+| Turn, ms: typical; slowest 1% | | 107; 181 | 101; 227 |
+| Flight | | 90; 168 | 81; 132 |
+| Gap | | 16; 62 | 17; 42 |
+
 ## In the shell: what was tried
 
 Two builds each, unless a row has one figure. Local disk took 3.8 to 4.2 s. Nothing here is a gain.
@@ -59,7 +81,8 @@ The policies were not measured with 5,000 processes.
 **Who holds the job's lock.** A trial build summed the holds of over 50 µs by their place in the code. They came to 0.19 s in a build that slept 3.9 s on the lock, and to 0.61 and 0.68 s in two that slept 18 to 20 s.
 So a second of holding costs about 30 of sleep, and short holds do not matter.
 
-- **The stall in mid-build** is 170 to 200 ms under the lock, at a different place each time: a write to a pipe, to a local file or to the share. Each of those takes new room in the job's memory.
+- **The stall in mid-build** is 170 to 200 ms under the lock, at a different place each time: a write to a pipe, to a local file or to the share. Each of those takes new room in the job's memory. We suspect a fault on a page that
+  `HugePages` is just then collapsing, since it keeps only 8 to 16 MiB ahead of the heap. That was not confirmed.
 - **The supervisor** holds it for 70 to 100 ms in a build, to confirm and to free batches. That is about 3 core-seconds of sleep.
 
 **`cat | cksum`** still takes two checkpoints for each pipeful, about 3,000 forks, which we estimate at 1% of the processor time. The writer needs one so that a wrong guess does not take back bytes that the reader has had. The reader needs one because
