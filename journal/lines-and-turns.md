@@ -29,6 +29,7 @@ A group of such writes is at most 16 KiB, so a hang-up loses no more than before
 
 Other effects count as *undated*, so that each later look opens a check. A line counts only as *told*, as a sure one does: later looks are repeated once it has been shown, by a check or before a batch that is behind a barrier.
 Neither rests on whether the line could fail. `simulate-job` now has a class of work in which the pipe often has no room, and checks of every run that no write, look-up or local look overtakes a line of its process or an ancestor.
+It catches a build in which a guessed line is not *told*, and the test of a hung-up terminal fails if a terminal is trusted with 4 MiB again.
 
 **A draft** is made from records that no longer change, and a rollback discards it. Looks are read in place: a block that holds an unconfirmed look is neither freed nor reused.
 The next turn is sent once the attempt has made every effect, unless freeing the batch would show outsiders something more, such as a closed FIFO or output that is still unsaved on the share.
