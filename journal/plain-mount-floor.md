@@ -36,6 +36,8 @@ An unlock waits for the batches of jobs that run under the lock. If such a job a
 The first version waited for two releases, and forgot them after a pause of 0.4 s. It took 4.05 s.
 SQLite's first lock is known by its byte, so that is now kept at once. `svn status` paid five round trips before its lock was kept, and pays one.
 
+One later run took 17 s, so we looked for a regression and found none. Side by side on a busy machine, in one run each, the last release took 3.2 s and the next 2.7. The slow run is unexplained.
+
 ## The cost of a call
 
 On a busy machine, with no delay, three runs of each.
@@ -45,7 +47,7 @@ On a busy machine, with no delay, three runs of each.
 - **`find`** makes two requests a file, and the daemon five system calls for each. Over a third of its samples are in switching tasks. A worker that spins for 100 µs before it sleeps took a warm `find` of 10,000 files
   from 1.54 to 1.75 s down to 1.11 to 1.19 s, but the daemon's processor time from 0.68 to 0.79 s up to 1.21 to 1.27 s. It was taken out, for want of a comparison on a quiet machine.
   Tried again at a load of 175, `svn status` under `strace` took 4.5 s with it and 3.0 without, in one run of each. Its `sched_yield` may give whole time slices away. It stays out.
-  The second request could go only if the kernel kept attributes for a tick. But it ignores a look-up's answer when another has just come, and would then show the older. Not built.
+  The second request could go only if the kernel kept attributes for a tick. But it ignores a look-up's answer when another has just come, and would then show the older. [That was solved later](kept-attributes.md).
 - **A create** beside the servers is two commits, and they used 10 ms of the servers' processors for each file, where the daemon used 2.6.
 
 ## The recorder's trial
