@@ -25,13 +25,15 @@ The first `stat` of a file that was bind-mounted from an ordinary descriptor can
 
 ## Figures
 
-`bench/main.py --servers 1 mount-calls`, at 60 ms. These are from four cores of a machine whose load was over 100: one run before, and several after.
+`bench/main.py --servers 1 mount-calls`, at 60 ms: medians of three turns with the last release, and then with this one. They are from four cores of a machine whose load was about 250. No quiet machine has been measured.
 
 | Microseconds | Before | After | Over passthrough, before and after | Bar |
 |---|---|---|---|---|
-| `read` of 4 KiB | 26.7 | 0.54 | 36.9, 0.93 | 2 |
-| `stat` of a path of four names | 482 | 85 to 158 | 4.1, 0.86 to 1.8 | 0.7 |
-| `open`, `read` and `close` | 829 | 152 to 300 | | |
+| `read` of 4 KiB | 29.3 | 0.46 | 60, 0.96 | 2 |
+| `stat` of a path of four names | 579 | 119 | 8.5, 1.07 | 0.7 |
+| `open`, `read` and `close` | 665 | 135 | 4.5, 1.3 | |
+
+Earlier runs of this code gave 85 to 158 for `stat`, at up to 1.8 times passthrough, and up to 300 for `open`.
 
 **The floor of `stat`** is its four LOOKUPs, each of which wakes two threads. They dominate the profile. Only names that the kernel keeps would remove them.
 We tried again to [poll `/dev/fuse`](mount-speed.md) for 60 µs before sleeping. It gave 90 µs against 151 in one pair of runs, and 98 against 85 in the next. It is left out.

@@ -27,16 +27,18 @@ Both need format version 13, because an older sequencer would not recall.
 
 ## Figures
 
-One run of `bench/main.py --servers 1 mount-trees`, at 60 ms, on four cores of a machine whose load was over 100. The cliff was 67 ms a file.
+Two runs of `bench/main.py --servers 1 mount-trees`, at 60 ms, on four cores of a machine whose load was over 100. The cliff was 67 ms a file, or 1,300 s for 20,000.
 
-| Work | Seconds | For each file, ms |
-|---|---|---|
-| `find` over 400,000 files: the slowest 20,000, in a first and a second walk | 3.02, 2.45 | 0.15, 0.12 |
-| One directory of 60,000 files | 5.1 | 0.09 |
-| 5,000 hard links | 1.04 | 0.21 |
-| `ls -l` of 3,000 files that a running job has made | 1.46 | 0.49 |
+| Work | Seconds |
+|---|---|
+| `find` over 400,000 files: the slowest 20,000 | 3.02, 2.97 |
+| The same in a second walk | 2.45, 1.33 |
+| One directory of 60,000 files | 5.1, 4.5 |
+| 5,000 hard links | 1.04, 1.01 |
+| `ls -l` of 3,000 files that a running job has made | 1.46, 1.49 |
 
-The slowest 20,000 took 2.5 times as long as the quickest, where the bar is 2.
+The slowest 20,000 took 2.2 to 3.2 times as long as the quickest, where the bar is 2.
+Ten starts of a Python tool with 20 hard-linked modules took 1.1 s, and 39.7 s with the last release, in one run each.
 
 ## What is left
 
