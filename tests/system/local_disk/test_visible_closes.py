@@ -45,7 +45,7 @@ def test_a_peer_sees_the_end_after_the_writes_of_a_process_that_cannot_be_checkp
     centre.plain(": >data")
     with socket.create_server(("127.0.0.1", 0)) as listener:
         job = office.start(python(f"""import ctypes, os, socket, time
-ctypes.CDLL(None).mlock(ctypes.create_string_buffer(9), 9)
+assert ctypes.CDLL(None).mlock(locked := bytes(2**21), 2**21) == 0
 peer, data = socket.create_connection({listener.getsockname()}), os.open("data", os.O_WRONLY)
 peer.recv(1), [os.write(data, b"%d" % n) for n in range(5)], os.fsync(data), {ending}, time.sleep(1)""".replace("'", '"')))
         with listener.accept()[0] as peer:
