@@ -42,15 +42,17 @@ def test_the_promoted_site_has_a_state_that_the_main_site_had_and_all_that_was_s
 @needs_root
 @pytest.mark.lab(standby_rtt="10ms")
 def test_a_shared_host_starts_afresh_and_names_each_users_losses(lab):
-    lab.client("centre", user="0:0").plain("chmod 777 .")
+    centre = lab.client("centre", user="0:0")
+    centre.plain("chmod 777 .")
     host = lab.shared_host("farm")
     alice, bob = Login(host, ALICE), Login(host, BOB)
     alice.plain("echo kept >alices"), bob.plain("echo kept >bobs")
+    centre.plain("cat alices bobs"), sync(centre)
     lab.site("main", "cut")
     alice.plain("echo lost >later"), bob.plain("echo lost >>bobs")
     lab.site("main", "kill")
     standby(lab, "promote --old-site-is-off")
     await_following(host)
     eventually(lambda: {f"/later\tuid {ALICE}", f"/bobs\tuid {BOB}"} <= set(standby(lab, "lost").output.splitlines()), 100)
-    assert "later" not in bob.plain("ls").output
-    alice.plain("echo again >later")
+    assert bob.plain("ls; cat bobs").output == "alices\nbobs\nkept\n"
+    assert alice.plain("echo again >later; stat -c %g later").output == alice.plain("stat -c %g alices").output

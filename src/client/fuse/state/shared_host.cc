@@ -27,6 +27,7 @@ constexpr int kHandleUserShift = 44;
 constexpr auto kPause = 10ms;  // between looks at a client that is starting
 constexpr auto kBetweenLookUps = 1s, kBetweenRenewals = 5s;
 constexpr char kReplacements[] = "/replacements";  // the folders of users' later clients
+constexpr char kFirstCaller[] = "/first-caller";   // has the groups of a uid that has no account
 constexpr char kOfficeSocketName[] = "office";
 
 // The folder's own path may be longer than a socket's address.
@@ -148,6 +149,7 @@ Result<SharedHost::Started> SharedHost::start_client(ClientConfig config, Creden
   config.folder = folder;
   config.cache_bytes = config.user_cache_bytes;
   AHEAD_TRY(make_passable_folder(config.folder));
+  if (!account) std::ignore = replace_file(config.notes_folder() + kFirstCaller, encode(caller));
   Started started{*tls};
   started.revocation = std::make_unique<OwnRevocation>(
       (*tls)->context(), [revoked_users = std::move(revoked_users), keeper = std::weak_ptr(roll)] {
@@ -282,8 +284,11 @@ Status SharedHost::serve(MountState& own, const std::string& path) {
   const auto uids = list_folder(config_.folder + "/users");
   for (const std::string& name : uids ? *uids : std::vector<std::string>()) {
     const auto uid = static_cast<uid_t>(std::strtoul(name.c_str(), nullptr, 10));
-    if (::access((folder_of(config_, uid) + kNoteOfLosses).c_str(), F_OK) == 0)
-      asio::post(io_, [this, uid] { std::ignore = try_find({.uid = uid}); });
+    if (::access((folder_of(config_, uid) + kNoteOfLosses).c_str(), F_OK) != 0) continue;
+    const auto noted = read_file(folder_of(config_, uid) + kFirstCaller);
+    const LocalUser user =
+        (noted ? decode<LocalUser>(*noted) : std::nullopt).value_or(LocalUser{uid});
+    if (user.uid == uid) asio::post(io_, [this, user] { std::ignore = try_find(user); });
   }
   return {};
 }
