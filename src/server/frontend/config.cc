@@ -24,7 +24,8 @@ void ServerConfig::read(ConfigFile& file) {
   file.read("group_identity", group_identity);
   file.read("known_servers", known_servers);
   if (file.has("standby")) {
-    file.require("standby.id", standby.emplace().id);
+    standby = Standby{};
+    file.require("standby.id", standby->id);
     file.require("standby.main", standby->main);
     file.read("standby.discover_servers", standby->discovers);
     if (standby->main.empty() || !std::ranges::all_of(standby->main, Address::is_valid))

@@ -41,8 +41,11 @@ class Poll {
       const bool is_back = late == late_.end() || late->second.first.wait({});
       late_.erase(server);
       Pending<R> pending = caller.ask(control_address_of(server), request);
-      if (is_back) asked.emplace(server, std::move(pending));
-      if (!is_back) late_.try_emplace(server, std::move(pending), Clock::now() + kHangUpAfter);
+      if (is_back) {
+        asked.emplace(server, std::move(pending));
+      } else {
+        late_.try_emplace(server, std::move(pending), Clock::now() + kHangUpAfter);
+      }
     }
     std::map<std::string, typename R::Answer> answers;
     const auto end = Clock::now() + patience;
