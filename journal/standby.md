@@ -84,3 +84,8 @@ so a request now counts bytes from a point, and its parts may begin or end withi
 - **Receipts on disk.** A daemon that is restarted before it hears of the promotion names nothing.
 - **Replacing one server of the standby** at another address. It takes `standby remove`, and a full copy.
 - The recorder of `./dev history` knows nothing of sites. No test has a gateway or a client of an earlier release during a promotion, a full disk at the standby, or a power cut there.
+
+## Seen once
+
+With ten labs on four cores, at a load of about 200, nine of some 90 runs of the standby's tests failed within the same minutes, and their messages were lost. One lab was left with its mount. Its log shows a queue of 3.5 s at the main site,
+and a daemon that had started afresh and had yet to connect when the lab went down. Nine copies of that test at once, at a load of 300, then passed. The cause is not known.
