@@ -1,4 +1,5 @@
 """Failures that end a job with status 125, where a program that waited would have got an error (B6 in docs/promises.md)."""
+import signal
 import subprocess
 
 import pytest
@@ -6,6 +7,9 @@ from harness import PYTHON, ahead
 from harness.rigs.file import script_file
 from harness.rigs.outside_effects import fail_local_writes, run_ahead_of_cut_link
 from harness.stale import await_rest
+
+# In a job, only an executable mapping has the kernel's pages.
+ON_THE_MOUNT = "prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC"
 
 
 def start(lab, starter, prepare, attempt):
@@ -42,7 +46,8 @@ def test_msync_says_that_stores_cannot_be_saved(lab, case):
     office, centre = lab.client("office", "20ms", user="4201:4201"), lab.client("centre", user="0:0")
     centre.plain("mkdir -m 777 top")
     office.plain("head -c 4096 /dev/zero >top/table")
-    prepare = "pages = mmap.mmap(os.open('top/table', os.O_RDWR), 0)" + "; pages[1] = 1; pages.flush()" * (case != "first store")
+    prepare = f"pages = mmap.mmap(os.open('top/table', os.O_RDWR), 0, {'' if case == 'mount' else ON_THE_MOUNT})"
+    prepare += "; pages[1] = 1; pages.flush()" * (case != "first store")
     job = start(lab, office.start_plain if case == "mount" else office.start, prepare, "pages[0] = 1; pages.flush()")
     if case == "later store":
         office.link("--cut"), centre.plain("chmod 700 top"), job.tell(), office.link("--heal")
@@ -51,7 +56,7 @@ def test_msync_says_that_stores_cannot_be_saved(lab, case):
     assert job.finish(timeout=60).output == "refused\n"
 
 
-@pytest.mark.parametrize("protection", [3, 1], ids=["writable", "made writable"])
+@pytest.mark.parametrize("protection", [7, 5], ids=["writable", "made writable"])
 def test_msync_says_that_stores_to_a_huge_mapping_cannot_be_saved(lab, protection):
     office, centre = lab.client("office", "20ms", user="4201:4201"), lab.client("centre", user="0:0")
     centre.plain("mkdir -m 777 top")
@@ -60,7 +65,7 @@ def test_msync_says_that_stores_to_a_huge_mapping_cannot_be_saved(lab, protectio
 libc, fd, size = CDLL(None), os.open("top/table", os.O_RDWR), c_size_t(1 << 30)
 libc.mmap.restype = c_void_p
 pages = c_void_p(libc.mmap(None, size, {protection}, mmap.MAP_SHARED, fd, c_size_t(0)))
-assert {protection} == 3 or libc.mprotect(pages, size, 3) == 0
+assert {protection} == 7 or libc.mprotect(pages, size, 7) == 0
 def store(value):
     memset(pages, value, 1)
     if libc.msync(pages, 4096, 4) < 0:
@@ -91,7 +96,20 @@ def test_a_source_stays_if_the_stores_that_copied_it_are_refused_at_munmap(lab, 
     office, centre = lab.client("office", user="4201:4201"), lab.client("centre", user="0:0")
     centre.plain("chmod 777 .; mkdir -m 777 top")
     office.plain("printf 'only copy' >source; truncate -s 9 top/copy")
-    job = start(lab, office.start, "pages = mmap.mmap(os.open('top/copy', os.O_RDWR), 0); pages[0]",
+    job = start(lab, office.start, f"pages = mmap.mmap(os.open('top/copy', os.O_RDWR), 0, {ON_THE_MOUNT}); pages[0]",
                 f"pages[:] = open('source', 'rb').read(); pages.close(); {DESTROYERS[destroyer]}")
     centre.plain("chmod 700 top"), job.tell(), job.finish(125)
     assert centre.plain("cat source").output == "only copy"
+
+
+@pytest.mark.parametrize("destroyer", DESTROYERS)
+@pytest.mark.parametrize("earlier", ["pages[0]", "pages[0] = 0; pages.flush()"], ids=["first store", "later store"])
+def test_a_source_stays_if_the_stores_that_copy_it_to_a_jobs_own_pages_are_refused(lab, earlier, destroyer):
+    """P22, P28: the job goes back to the store, which then gives SIGBUS."""
+    office, centre = lab.client("office", user="4201:4201"), lab.client("centre", user="0:0")
+    centre.plain("chmod 777 .; mkdir -m 777 top")
+    office.plain("printf 'only copy' >source; truncate -s 9 top/copy")
+    job = start(lab, office.start, f"pages = mmap.mmap(os.open('top/copy', os.O_RDWR), 0); {earlier}",
+                f"pages[:] = open('source', 'rb').read(); pages.close(); {DESTROYERS[destroyer]}")
+    centre.plain("chmod 700 top"), job.tell(), job.finish(-signal.SIGBUS)
+    assert centre.plain("cat source top/copy").output == "only copy" + "\0" * 9

@@ -6,10 +6,11 @@ import pytest
 from harness import ahead, eventually
 from harness.lab import KERNEL
 from harness.rigs.pages import each_way, finish, pretend_old_kernel, set_aside, start, start_paused
+from harness.stale import await_rest
 
 HOLDER = """file = os.open("table", os.O_RDWR)
 fcntl.lockf(file, fcntl.LOCK_EX, 4, 0)
-pages = mmap.mmap(file, 0)
+pages = mmap.mmap(file, 0, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC * {is_executable})
 pages[0], pause()
 pages[:4] = b"AAAA"
 pause()
@@ -17,16 +18,23 @@ try: os.fsync(file), print("saved")
 except OSError as error: print(os.strerror(error.errno))"""
 
 
-def store_beside(lab, how, size, offset):
+def store_beside(lab, how, size, offset, is_claimed=False):
     """One machine stores to its locked record, and has not heard that another has written its own at `offset`."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain(f"printf -- -------- >table; truncate -s {size} table")
-    holder = start_paused(office, how, HOLDER)
+    # In a job, only an executable mapping has the kernel's pages.
+    holder = start_paused(office, how, HOLDER.format(is_executable=how == "start" and not is_claimed))
     office.link("--cut"), holder.tell()
-    assert holder.read_line() == "ready\n", holder.errors
+    if is_claimed:  # Its output is held until the store is saved.
+        await_rest(holder)
+    else:
+        assert holder.read_line() == "ready\n", holder.errors
     write = f'file = os.open("table", os.O_RDWR)\nfcntl.lockf(file, fcntl.LOCK_EX, 4, {offset})\n'
     start(centre, "start_plain", write + f'os.pwrite(file, b"BBBB", {offset}), os.fsync(file)').finish()
-    office.link("--heal"), holder.tell()
+    office.link("--heal")
+    if is_claimed:
+        assert holder.read_line() == "ready\n", holder.errors
+    holder.tell()
     return holder.finish(None).output, (centre.mount / "table").read_bytes(), set_aside(office)
 
 
@@ -43,6 +51,14 @@ def test_a_page_that_would_undo_a_colleagues_record_is_refused_and_set_aside(lab
 def test_a_page_is_saved_though_a_colleague_has_changed_other_bytes(lab, how, size, offset):
     told, saved, aside = store_beside(lab, how, size, offset)
     assert (told, saved[:8], saved[offset:offset + 4], aside) == ("saved\n", b"AAAA----", b"BBBB", b"")
+
+
+@pytest.mark.parametrize("size, offset", [(8, 4), (8192, 4), (8192, 4096), (8, 8)])
+def test_a_jobs_own_page_is_saved_beside_a_colleagues_record_wherever_that_lies(lab, size, offset):
+    """P12, P28."""
+    expected = bytearray(b"AAAA----".ljust(size, b"\0"))
+    expected[offset:offset + 4] = b"BBBB"
+    assert store_beside(lab, "start", size, offset, is_claimed=True) == ("saved\n", expected, b"")
 
 
 def write_and_store_beside(lab, writes, offset, outcome):

@@ -8,8 +8,11 @@ from harness.rigs.changes_in_doubt import OPENED, start_before
 from harness.rigs.restart import IN_DOUBT, LOST_STORES, assert_ended_for
 from harness.stale import await_rest, proc_file, processes, supervisor_of
 
-MAPPED = OPENED + "; pages = mmap.mmap(file, 0); pages[0]"
-MAPPED_TO_READ = OPENED + "; pages = mmap.mmap(file, 0, prot=mmap.PROT_READ); pages[0]"
+CLAIMED = OPENED + "; pages = mmap.mmap(file, 0); pages[0]"
+CLAIMED_TO_READ = OPENED + "; pages = mmap.mmap(file, 0, prot=mmap.PROT_READ); pages[0]"
+# Only the mount serves an executable mapping.
+MAPPED = OPENED + "; pages = mmap.mmap(file, 0, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC); pages[0]"
+MAPPED_TO_READ = OPENED + "; pages = mmap.mmap(file, 0, prot=mmap.PROT_READ | mmap.PROT_EXEC); pages[0]"
 WRITE = "os.pwrite(file, b'asked', 0)"
 PUNCH_HOLE = 0x03
 NANOSLEEP = 35  # in which a job waits to hear how its daemon has ended
@@ -41,7 +44,7 @@ def assert_answer_stays(lab, prelude, change, answer, redirection=""):
     office, data, job = start_before(lab, prelude, change, redirection)
     lose_verdict(office, data, job, lambda: overwrite(data, answer))
     assert data.read_bytes() == answer
-    if prelude == OPENED:
+    if prelude in (OPENED, CLAIMED, CLAIMED_TO_READ):
         assert job.status == 0, job.errors
     else:  # The reason may be for the very file that is in doubt.
         assert job.status == 125, job.errors
@@ -53,6 +56,10 @@ def assert_answer_stays(lab, prelude, change, answer, redirection=""):
     pytest.param(MAPPED_TO_READ, "os.write(file, b'asked')", b"quiet", id="write"),
     pytest.param(MAPPED, "os.ftruncate(file, 1)", b"reply", id="ftruncate"),
     pytest.param(MAPPED, "pages[:] = b'asked'; pages.flush()", b"quiet", id="store"),
+    pytest.param(CLAIMED_TO_READ, WRITE, b"reply", id="claimed-pwrite"),
+    pytest.param(CLAIMED_TO_READ, "os.write(file, b'asked')", b"quiet", id="claimed-write"),
+    pytest.param(CLAIMED, "os.ftruncate(file, 1)", b"reply", id="claimed-ftruncate"),
+    pytest.param(CLAIMED, "pages[:] = b'asked'; pages.flush()", b"quiet", id="claimed-store"),
     pytest.param(OPENED, WRITE, b"reply", id="control")])
 def test_a_change_to_a_mapped_file_is_saved_once(lab, prelude, change, answer):
     assert_answer_stays(lab, prelude, change, answer)
@@ -99,6 +106,13 @@ def test_a_fallocate_that_a_colleague_has_undone_stays_undone(lab, prelude, redi
     assert data.read_bytes() == b"reply"
 
 
+@pytest.mark.parametrize("mode, length", [pytest.param(0, 7, id="grow"), pytest.param(PUNCH_HOLE, 2, id="punch")])
+def test_so_does_one_of_a_file_whose_pages_the_job_keeps(lab, mode, length):
+    office, data, job = start_before(lab, CLAIMED_TO_READ, fallocate(mode, 0, length), "")
+    lose_verdict(office, data, job, lambda: data.write_bytes(b"reply"))
+    assert (job.status, data.read_bytes()) == (0, b"reply"), job.errors
+
+
 def test_an_attribute_of_an_inherited_file_is_set_once(lab):
     office, data, job = start_before(lab, "", "os.setxattr(3, 'user.note', b'asked')", "3<>data")
     assert_ended_for(lose_verdict(office, data, job, lambda: os.setxattr(data, "user.note", b"reply")), IN_DOUBT)
@@ -132,11 +146,12 @@ def test_a_long_write_goes_on_from_its_middle_only_after_an_orderly_stop(lab, ca
 
 
 @pytest.mark.parametrize("call", ["write(file, content)", "pwrite(file, content, 0)"], ids=["write", "pwrite"])
-def test_a_stop_does_not_cut_short_a_long_write_to_a_mapped_file(lab, call):
+@pytest.mark.parametrize("mapped", [MAPPED_TO_READ, CLAIMED_TO_READ], ids=["mount", "claimed"])
+def test_a_stop_does_not_cut_short_a_long_write_to_a_mapped_file(lab, call, mapped):
     """It is longer than the mount takes at once. That part is in doubt if the stop cannot save it in its 5 s."""
     content, source = os.urandom(80 << 20), lab.scratch / "source"
     source.write_bytes(content)
-    prelude = f"{MAPPED_TO_READ}; content = open('{source}', 'rb').read()"
+    prelude = f"{mapped}; content = open('{source}', 'rb').read()"
     office, data, job = start_before(lab, prelude, f"print(os.{call})", "")
     office.link("--mbit", "20"), job.tell(), eventually(lambda: office.wire_bytes()[0] > 1 << 20)
     office.link("--mbit", "200"), office.daemon("stop"), office.link("--mbit", "1000"), office.daemon("start")
@@ -155,6 +170,19 @@ def test_a_write_that_was_never_sent_outlasts_a_restart(lab, prelude, redirectio
     try:
         office.daemon("kill"), job.tell(), overwrite(data, b"T", 4)
         eventually(lambda: any(proc_file(pid, "syscall").startswith(f"{NANOSLEEP} ") for pid in processes(job)))
+    finally:
+        os.kill(supervisor, signal.SIGCONT)
+    office.daemon("start"), job.finish()
+    assert data.read_bytes() == b"QuieT"
+
+
+@pytest.mark.parametrize("change", ["os.pwrite(file, b'Q', 0)", "pages[0] = ord('Q')"], ids=["write", "store"])
+def test_so_does_a_change_to_a_file_whose_pages_the_job_keeps(lab, change):
+    office, data, job = start_before(lab, CLAIMED, change, "")
+    os.kill(supervisor := supervisor_of(job), signal.SIGSTOP)
+    try:
+        office.daemon("kill"), job.tell(), overwrite(data, b"T", 4)
+        await_rest(job, spinning=1)  # The one that is not asleep is the supervisor.
     finally:
         os.kill(supervisor, signal.SIGCONT)
     office.daemon("start"), job.finish()
