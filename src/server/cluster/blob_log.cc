@@ -63,9 +63,9 @@ void BlobLog::append(Blob blob, Done done) {
   }
   // One that comes after its trimming would never commit, and the store would copy its whole pack.
   const bool is_large = blob.bytes.size() >= kLeastPackedPieceBytes && blob.name.last > trimmed_;
-  const auto held = std::make_shared<Held>(Held{.frame = {blob.name, 0, blob.bytes.size()},
-                                                .blob = std::move(blob),
-                                                .waiting = {std::move(done)}});
+  const auto held = std::make_shared<Held>(Held{.frame = {blob.name, 0, blob.bytes.size()}});
+  held->blob = std::move(blob);
+  held->waiting.push_back(std::move(done));
   if (is_large) place_in_pack(*held);
   held_.emplace(Key{held->frame.name.last, held->frame.name.hash}, held);
   unsaved_bytes_ += held->frame.size;
