@@ -14,8 +14,11 @@ pytestmark = pytest.mark.lab(leases=False)
 
 
 def present_pid(job):
-    shown, = (pid for pid in processes(job) if proc_file(pid, "comm").startswith("python"))
-    return shown
+    """A checkpoint has its process's name for a moment after it is forked."""
+    def only_one():
+        shown = [pid for pid in processes(job) if proc_file(pid, "comm").startswith("python")]
+        return len(shown) == 1 and shown[0]
+    return eventually(only_one)
 
 
 def rolled_back_twice(lab, then, guess="pass"):
