@@ -162,6 +162,7 @@ three entries below are the place to start.
 | [audit](audit.md) | Does all that racing clients saw fit one run in which each call waited? |
 | [ci](ci.md) | How did CI come from 43 minutes to about 20, and what does it no longer hide? |
 | [chance-failures](chance-failures.md) | Which tests fail one run in fifty, and was the test or the system wrong? |
+| [tests-by-subject](tests-by-subject.md) | How were 400 test files regrouped, and what did read leases by default show? |
 | [races-of-jobs-files](races-of-jobs-files.md) | Which tests of a job's files rested on luck, and how were they found before they failed? |
 | [races-of-processes](races-of-processes.md) | Which signals and deaths could a job miss, and which of its tests rested on luck? |
 | [stalls-on-purpose](stalls-on-purpose.md) | How are such tests found in one run, and what did they hide? |
