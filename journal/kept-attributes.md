@@ -20,8 +20,13 @@ A warm `stat` took four times as long as on that example with its cache off.
 - The daemon learnt who was reading from the GETATTR before each read, and used that to [keep zeros from a log's followers](followers-zeros.md). It now waits for unseen readers when such a file first grows.
 - Before Linux 5.16 nothing is lent.
 
-**What is left.** Each lasts at most 20 ms. A killed daemon's pages can still be read. A 32-bit program without large files that inherits a busy descriptor can be shown its 64-bit inode number, and so gets `EOVERFLOW`.
-The first `stat` of a file that was bind-mounted from an ordinary descriptor can use a loan.
+**What is left.** Each lasts at most 20 ms.
+
+- A killed daemon's pages can still be read. That breaks no promise: they are as of the open or later, and a locked file gets no loan.
+- A 32-bit program without large files that inherits a busy descriptor can be shown its 64-bit inode number, and so gets `EOVERFLOW`. That breaks P200, and is the known issue kept1.
+  At first the program's own reads had that effect too, so a file that it opens now gets no loan. To lend nothing whose number does not fit would cure the rest, and end the gain in every volume but the first.
+- The first `stat` of a file that was bind-mounted from an ordinary descriptor can use a loan. That breaks P38, and is part of kept2. The rest of that is older: the daemon answers for any open file as for `fstat` unless a LOOKUP has confirmed it.
+  A cure must confirm such a GETATTR, and lend nothing to the readers of a file that may have been bound.
 
 ## Figures
 

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from harness import PROGRAMS, ahead
+from harness.lab import KERNEL
 
 
 @pytest.fixture
@@ -31,3 +32,25 @@ def test_the_kernel_keeps_the_true_number_by_which_the_holders_of_locks_are_foun
         number = os.fstat(file.fileno()).st_ino
         assert int(client.plain(f"{tool} project").output.split()[0]) < 1 << 32 < number
         assert f"ino:\t{number}\n" in Path(f"/proc/self/fdinfo/{file.fileno()}").read_text()
+
+
+@pytest.fixture
+def examiner(lab):
+    """A client whose kernel has the pages of project/file, and a program that calls fstat."""
+    subprocess.run(["gcc", "-m32", "-o", lab.scratch / "examine", PROGRAMS / "narrow_fstat.c"], check=True)
+    lab.volume("create", "project")
+    client = lab.client("client")
+    client.plain("echo text >project/file; cat project/file project/file")
+    return client, lab.scratch / "examine"
+
+
+def test_the_number_fits_straight_after_a_read(examiner):
+    client, examine = examiner
+    client.plain(f"{examine} project/file")
+
+
+@pytest.mark.skipif(KERNEL < (5, 16), reason="the kernel keeps no attributes there")
+@pytest.mark.known_bug("kept1", race=True)
+def test_the_number_fits_for_an_inherited_file_that_has_just_been_read(examiner):
+    client, examine = examiner
+    client.plain(f"{{ read -r _; {examine}; }} <project/file")

@@ -2,8 +2,9 @@
 import subprocess
 
 import pytest
-from harness import PYTHON
+from harness import PYTHON, local
 from harness.lab import KERNEL
+from harness.own_disks import needs_root
 
 # Two threads use the file without a pause, so that the kernel always has its attributes. Each line of input is answered by
 # what the main thread finds then.
@@ -70,3 +71,17 @@ def test_threads_that_share_a_descriptor_read_no_padding_as_a_colleague_appends(
     for size in range(2, 22):
         centre.plain("printf x >>log")
         assert seen() == f"0 {size}"
+
+
+@needs_root
+@pytest.mark.lab(leases=False)
+@pytest.mark.known_bug("kept2", race=True, controls=["closed"])
+@pytest.mark.parametrize("state", ["closed", "open"])
+def test_a_stat_of_a_bind_mounted_file_shows_a_colleagues_saved_write(lab, state):
+    office, centre = lab.client("office", "200ms"), lab.client("centre")
+    centre.plain(":>file")
+    alias = lab.scratch / "alias"
+    source = office.mount / "file" if state == "open" else "/dev/null"
+    size = local(f"""touch {alias}; unshare -m sh -ec 'mount --bind {office.mount}/file {alias}; exec 3<{source}
+        printf x >>{centre.mount}/file; stat -c %s {alias}'""").output
+    assert size == "1\n"

@@ -150,6 +150,10 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   if (!request.is_self_access() && request.mount.share.client().has_jobs() &&
       is_jobs_runtime(request.thread))
     kernel.must_see_each_read = true;
+  // With kept attributes, the kernel would answer its fstat by itself, with the true number.
+  if (uint64_t(inode.ino) > INT32_MAX && !request.is_self_access() &&
+      request.is_from_32_bit_program())
+    kernel.must_see_each_read = true;
   request.mount.kept_attributes.take_back(inode.ino);
   kernel.note_open(inode);
   handle->inode->note_size_given(inode.size);
