@@ -87,7 +87,8 @@ def test_a_process_hears_that_a_colleague_has_just_used_up_the_quota(lab, megaby
 
 
 DESTROYERS = {"unlink": "os.unlink('source')", "a child": "os.system('rm source')",
-              "a plain program": "os.system('setpriv rm source')", "in place": "os.write(os.open('source', os.O_WRONLY), bytes(9))"}
+              "a plain program": "os.system('setpriv rm source')",
+              "in place": "os.write(os.open('source', os.O_WRONLY), bytes(9))"}
 
 
 @pytest.mark.parametrize("destroyer", DESTROYERS)
