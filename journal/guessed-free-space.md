@@ -14,6 +14,7 @@ The price is that `df` shows up to 1 part in 64 less than is free, and no change
 **How it is checked.** It is a guess like any other, about the volume's root, so blame, contention, holds and other volumes' checks needed nothing new. The sequencer works out the figure from its disk and the usage rows.
 A job sends a guess only once in a batch, and merges writes across it, so its place there says too little. It is therefore wrong if any mutation of its batch changes what any quota shows. For the same reason such a batch leaves out no temporary file.
 A change of that kind counts as a change of the fact, for holds and for dates.
+A sparse file's holes are counted only after all the steps, and we first missed that: a job that punched a hole was shown the old figure. Such a change now counts if the most that it could free or take would change the figure.
 
 **The disk's own figure** has no date, since it moves by itself as the store compacts. We first read it afresh for each question. On a disk that eight builds shared, three of ten real flows then had one or two wrong guesses in a few seconds.
 So a server now keeps the figure that it shows for a minute, unless it moves by a sixteenth. A run that waits is shown the same one. A quota's figure is always current.

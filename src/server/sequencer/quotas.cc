@@ -98,6 +98,18 @@ void UsageMeter::note_write(uint32_t step, const Mutation& write, const Inode& b
                      .cost = allocated_bytes(after) - allocated_bytes(before)});
 }
 
+void UsageMeter::note_sparse_change(const Mutation& change, const Inode& before) {
+  if (charge_for(before) == 0 || !is_counting()) return;
+  // A file's first hole makes all its blocks of zeros count as holes.
+  const uint64_t reach = before.hole_blocks == 0      ? before.size
+                         : change.verb == Verb::write ? change.data.size()
+                         : change.verb == Verb::zero
+                             ? std::min(change.length, before.size)
+                             : before.size - std::min(before.size, change.offset);
+  doubt_ = std::min<uint64_t>(doubt_ + reach + 2 * kBlockBytes, kMostUsageBytes);
+  add(before.uid, 0, 0);
+}
+
 std::optional<uint32_t> UsageMeter::settle_holes(const std::map<Ino, HoleCount>& counts) {
   for (const bool only_frees : {true, false}) {
     for (const auto& [ino, count] : counts) {
@@ -198,15 +210,18 @@ void UsageMeter::add(uint32_t uid, int64_t bytes, int64_t files) {
   changed_uid_ = uid;
   if (!each_user_) each_user_ = state_.find(usage_key(QuotaId::each_user));
   for (UsageRow* const row : {changed_volume_, changed_owner_}) {
-    const auto shown = [&] {
-      const auto quota = row == changed_volume_ ? allowance_of(uid, nullptr, nullptr, row)
-                                                : allowance_of(uid, row, *each_user_, nullptr);
+    const auto shown = [&](int64_t more) {
+      UsageRow then = *row;
+      then.bytes += more;
+      const auto quota = row == changed_volume_ ? allowance_of(uid, nullptr, nullptr, &then)
+                                                : allowance_of(uid, &then, *each_user_, nullptr);
       return quota ? rounded_free_units(quota->room) : 0;
     };
-    const uint64_t before = shown();
+    const uint64_t before = shown(0);
     row->bytes += bytes;
     row->files += files;
-    has_changed_figure_ |= shown() != before;
+    const auto doubt = static_cast<int64_t>(doubt_);
+    has_changed_figure_ |= shown(doubt) != before || shown(-doubt) != before;
   }
 }
 

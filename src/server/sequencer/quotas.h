@@ -41,8 +41,11 @@ class UsageMeter {
 
   // What statfs would show this batch's user now.
   SpaceFigure figure(const Space& disk);
-  // Whether a mutation has changed that for any user.
+  // Whether a mutation may have changed that for any user.
   bool has_changed_figure() const { return has_changed_figure_; }
+  // For a change of a file whose holes settle_holes() will count. What it frees or takes is not
+  // known until then, so the figure must be the same for all that it could.
+  void note_sparse_change(const Mutation& change, const Inode& before);
 
   // Whether a write has filled a hole is known only once the batch's content has been worked out.
   // So each write is noted, after note(), and the second of these then takes the true counts. If
@@ -82,6 +85,7 @@ class UsageMeter {
   uint32_t changed_uid_ = 0;
   uint32_t last_uid_ = user_.uid;
   bool has_changed_figure_ = false;
+  uint64_t doubt_ = 0;   // bytes by which the rows may be wrong, either way
   uint64_t excess_ = 0;  // bytes
   std::vector<NotedWrite> writes_;
 };
