@@ -5,6 +5,7 @@ import subprocess
 import pytest
 from harness import BIN, eventually
 from harness.rigs.outsider import python
+from harness.stale import await_rest
 
 PAUSE = "echo ready; read -r _"
 WRITERS = {
@@ -64,6 +65,24 @@ def test_the_stores_of_a_job_that_is_ended_for_its_lost_lock_are_not_saved_as_it
     office.link("--heal"), job.finish(125)
     office.plain("cat data >/dev/null", status=None)  # which sends the page, if the kernel still has it
     assert centre.plain("head -c5 data").output == "fresh"
+
+
+@pytest.mark.lab(settings=['lock_lease = "2s"'])
+def test_nor_are_its_stores_to_pages_of_its_own(lab):
+    """P43."""
+    office, centre = lab.client("office"), lab.client("centre")
+    office.plain("echo first >data; : >lock")
+    writer = python("""import mmap, os, sys
+pages = mmap.mmap(os.open("data", os.O_RDWR), 0)
+pages[0], print("ready", flush=True), sys.stdin.readline()
+pages[:5] = b"STALE"
+print("stored", flush=True), sys.stdin.readline()""")
+    job = office.start('flock lock bash -ec "$WRITER"', env={"WRITER": writer}, stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    office.link("--cut"), job.tell(), await_rest(job)
+    centre.plain("flock lock sh -c 'echo fresh 1<>data'")
+    office.link("--heal"), job.finish(125)
+    assert (job.output, office.plain("cat data").output, centre.plain("cat data").output) == ("", "fresh\n", "fresh\n")
 
 
 def test_a_jobs_lock_is_released_only_after_its_writes_through_the_mount(lab):
