@@ -49,6 +49,8 @@ Without zstd, compressible content takes more of the network between servers. Th
   A batch of the plain mount guesses nothing and could skip it, if its verdict were confirmed afterwards whenever it logs nothing. That would save about 0.6 ms of 7 on a LAN, and was not built.
 - *A majority is enough for the roll call,* if each new sequencer first tells a majority. That holds across one change of membership, but not two, so each change would have to wait until a majority had heard of the last. Not built:
   with a server down, the next commit now confirms instead.
+- *Going back needs only a warning.* Version 12 reads no frames, and deletes their files at its first sweep. When two upgraded servers crashed and were put back, saved writes that no store had flushed were gone for good.
+  A crash is just when an operator goes back, so a server now also writes version 12's files until the version rises. That doubles its writes to the log meanwhile, which was not timed.
 
 ## A slow disk under the sequencer
 

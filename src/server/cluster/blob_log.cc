@@ -103,10 +103,12 @@ uint64_t BlobLog::unsaved_bytes() const {
   return unsaved_bytes_;
 }
 
-void BlobLog::save(Kind kind) { kind == Kind::small ? save_small() : save_large(); }
+void BlobLog::save(Kind kind, bool also_unframed) {
+  kind == Kind::small ? save_small(also_unframed) : save_large(also_unframed);
+}
 
 // The frames and files of a batch do not change any more, so they are read without the lock.
-void BlobLog::save_large() {
+void BlobLog::save_large(bool also_unframed) {
   std::unique_lock lock(mutex_);
   const Batch batch = std::exchange(gathered_[kLarge], {});
   lock.unlock();
@@ -116,12 +118,13 @@ void BlobLog::save_large() {
     const Frame& last = to[-1]->frame;
     Status saved = file.pack->sync(last.offset + last.size);
     if (saved) saved = save_name(file);
+    if (saved && also_unframed) saved = save_unframed({from, to});
     if (!saved) file.pack->seal();
     settle({from, to}, saved);
   }
 }
 
-void BlobLog::save_small() {
+void BlobLog::save_small(bool also_unframed) {
   const std::lock_guard saving(saving_small_);
   std::unique_lock lock(mutex_);
   const Batch batch = std::exchange(gathered_[kSmall], {});
@@ -143,6 +146,7 @@ void BlobLog::save_small() {
   frames.resize((frames.size() + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes);
   Status saved = write_small(*file, frames);
   if (saved) saved = save_name(*file);
+  if (saved && also_unframed) saved = save_unframed(batch);
 
   // After a failure the kernel may have dropped pages, which a later sync would not report.
   if (!saved || file->end >= kSmallFileBytes) {
@@ -152,6 +156,13 @@ void BlobLog::save_small() {
     lock.unlock();
   }
   settle(batch, saved);
+}
+
+Status BlobLog::save_unframed(std::span<const std::shared_ptr<Held>> batch) {
+  for (const std::lock_guard lock(mutex_); const auto& held : batch) held->has_unframed_copy = true;
+  for (const auto& held : batch)
+    AHEAD_TRY(write_unframed(folder_, held->frame.name, held->blob.bytes));
+  return sync_path(folder_);
 }
 
 Status BlobLog::write_small(File& file, std::string_view frames) {
@@ -277,6 +288,7 @@ void BlobLog::sweep(Position trimmed) {
   (*others)->sweep(trimmed);
 
   std::vector<std::shared_ptr<File>> unneeded;
+  std::vector<BlobName> unframed;
   std::unique_lock lock(mutex_);
   trimmed_ = trimmed;
   for (auto at = held_.begin(); at != held_.end() && at->first.first <= trimmed;) {
@@ -291,6 +303,7 @@ void BlobLog::sweep(Position trimmed) {
     // Or a trickle of blobs would keep all the earlier ones on the disk.
     if (open_[kSmall] == held.file) open_[kSmall].reset();
     take_kept(held);
+    if (held.has_unframed_copy) unframed.push_back(held.frame.name);
     file.blobs--;
     at = held_.erase(at);
   }
@@ -301,6 +314,7 @@ void BlobLog::sweep(Position trimmed) {
   }
   lock.unlock();
 
+  for (const BlobName& name : unframed) remove_unframed(folder_, name);
   for (const auto& file : unneeded) {
     if (::unlink((folder_ + "/" + file->name).c_str()) != 0 && errno != ENOENT) continue;
     const std::lock_guard again(mutex_);

@@ -45,8 +45,8 @@ class BlobLog {
   // Waits until save() has work. False if it is asked to stop.
   bool await_unsaved(Kind kind, std::stop_token stop);
   // Saves all the blobs of that kind that have gathered. Of large ones, one thread can be writing
-  // while another syncs.
-  void save(Kind kind);
+  // while another syncs. With `also_unframed`, each also gets a file that version 12 can read.
+  void save(Kind kind, bool also_unframed = false);
   uint64_t unsaved_bytes() const;
 
   // It never returns damaged bytes. ENOENT if it has no sound copy, and EIO if it cannot tell.
@@ -83,6 +83,7 @@ class BlobLog {
     Stage stage = Stage::unsaved;
     bool is_suspect = false;  // a read of it has failed, so it is to be written again if it comes
     bool is_committed = false;
+    bool has_unframed_copy = false;
     Blob blob;  // until it is saved, or else until it has been applied
     std::vector<Done> waiting;
   };
@@ -94,8 +95,9 @@ class BlobLog {
   void place_in_pack(Held& held);
   std::shared_ptr<File> add_file(std::string name, std::shared_ptr<Pack> pack);
 
-  void save_small();
-  void save_large();
+  void save_small(bool also_unframed);
+  void save_large(bool also_unframed);
+  Status save_unframed(std::span<const std::shared_ptr<Held>> batch);
   Status write_small(File& file, std::string_view frames);
   Status save_name(File& file) const;
   void settle(std::span<const std::shared_ptr<Held>> batch, const Status& saved);

@@ -11,6 +11,14 @@ using namespace std::chrono_literals;
 constexpr auto kResendAfter = 50ms;
 constexpr auto kAwaitNext = 250ms;  // after one blob has arrived
 
+// Until the version rises, an operator may put a server back to a release that reads no frames, and
+// that removes their files. It rises as soon as every server is new and up.
+bool may_go_back(const PeerView& view) {
+  FormatVersion version = std::max(view.self.cluster_version, view.common_version());
+  for (const Report& peer : view.heard) version = std::max(version, peer.cluster_version);
+  return version < kBlobFramesVersion;
+}
+
 }  // namespace
 
 bool BlobReplication::is_held_by_majority(const Membership& membership) const {
@@ -49,7 +57,7 @@ BlobStore::BlobStore(std::string folder, Peers& peers) : log_(std::move(folder))
   for (const BlobLog::Kind kind : {small, large, large}) {
     savers_.emplace_back([this, kind](std::stop_token stop) {
       pthread_setname_np(pthread_self(), "blob saver");
-      while (log_.await_unsaved(kind, stop)) log_.save(kind);
+      while (log_.await_unsaved(kind, stop)) log_.save(kind, may_go_back(peers_.view()));
     });
   }
 }

@@ -1,10 +1,12 @@
 #include "server/cluster/earlier_blobs.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <bit>
 #include <charconv>
 
+#include "base/fd.h"
 #include "base/log.h"
 #include "server/log/pack.h"
 
@@ -24,6 +26,22 @@ uint64_t take_number(std::string_view& text) {
 }
 
 }  // namespace
+
+// A file that is there already may be durable, so it is only overwritten with the same bytes.
+Status write_unframed(const std::string& folder, const BlobName& name, std::string_view bytes) {
+  const std::string path = folder + "/" + stem_of(name);
+  const auto file = open_file(path, O_WRONLY | O_CREAT);
+  AHEAD_TRY(file);
+  if (const Status written = write_all(file->get(), bytes); !written)
+    return Error{written.error().code, path + ": " + written.error().message};
+  if (::ftruncate(file->get(), std::ssize(bytes)) != 0 || ::fdatasync(file->get()) != 0)
+    return system_error(path);
+  return {};
+}
+
+void remove_unframed(const std::string& folder, const BlobName& name) {
+  ::unlink((folder + "/" + stem_of(name)).c_str());
+}
 
 EarlierBlobs::EarlierBlobs(std::string folder, const std::vector<std::string>& file_names)
     : folder_(std::move(folder)) {

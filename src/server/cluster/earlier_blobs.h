@@ -14,6 +14,14 @@
 
 namespace ahead::server::cluster {
 
+// The first whose servers read frames.
+inline constexpr FormatVersion kBlobFramesVersion = 13;
+
+// Writes and syncs a blob's file as version 12 did. The caller syncs the folder.
+Status write_unframed(const std::string& folder, const BlobName& name, std::string_view bytes);
+// If it fails, the next process removes the file.
+void remove_unframed(const std::string& folder, const BlobName& name);
+
 // For one thread at a time. It reads the files' headers when it is first asked something.
 class EarlierBlobs {
  public:

@@ -1,7 +1,8 @@
 """P70: the last release's own programs are replaced by today's, as docs/operate/upgrades.md says, while people write."""
 import re
 
-from harness import Lab, ahead, eventually
+from harness import Lab, ahead, eventually, local
+from harness.faulty_disks import FaultyDisks
 from harness.rigs.cluster import await_spare, fresh_client
 from harness.rigs.releases import EARLIER, needs_earlier_release, release
 from harness.writer import Writer
@@ -41,5 +42,32 @@ def test_servers_and_then_a_client_are_upgraded_under_writing_jobs():
                 writer.finish()
             writer.check(reader)
         ahead(f"fsck {lab.folder}")
+    finally:
+        lab.__exit__()
+
+
+def test_two_upgraded_servers_crash_and_go_back_with_writes_that_only_their_logs_hold():
+    """P12. The third is down, so the version cannot rise, and no store can flush."""
+    with release(EARLIER):
+        lab = Lab(servers=3).__enter__()
+    try:
+        with release(EARLIER):
+            disks, ann = FaultyDisks(lab), lab.client("ann")
+        for server in 1, 2:
+            await_spare(lab.folder, 1)
+            lab.server(server, "stop"), lab.server(server, "start")
+        await_spare(lab.folder, 1)
+        lab.server(3, "stop")
+        ann.plain("echo begun >first")
+        for server in 1, 2:
+            disks.hang(server, ".sst")
+        local("head -c 100K /dev/urandom >small; head -c 600K /dev/urandom >large", lab.scratch)
+        ann.plain(f"for name in small large; do dd if={lab.scratch}/$name of=$name bs=1M conv=fsync; done")
+        lab.server("1,2", "kill")
+        for server in 1, 2:
+            disks.heal(server)
+        with release(EARLIER):
+            lab.server("all", "start")
+            fresh_client(lab).plain(f"cmp small {lab.scratch}/small; cmp large {lab.scratch}/large", timeout=60)
     finally:
         lab.__exit__()

@@ -111,6 +111,30 @@ TEST_P(BlobLogTest, OneThatAnEarlierProcessWroteIsWrittenAgainBeforeItCountsAsSa
   EXPECT_THAT(files(), SizeIs(2));
 }
 
+TEST_P(BlobLogTest, ACopyForVersion12IsSavedFirstAndRemovedWithTheBlob) {
+  const auto put_twice = [&](const Blob& one) {
+    append(one);
+    log->save(BlobLog::Kind::small, true), log->save(BlobLog::Kind::large, true);
+  };
+  log->sweep(0);
+  syncs = 0;
+  put_twice(blob(1));
+  const BlobName name = blob(1).name;
+  EXPECT_EQ(std::pair(saved, syncs.load()), std::pair(1, 2));
+  const auto copy = read_file(concat(folder, "/1-", std::hex, name.hash[0], name.hash[1]));
+  ASSERT_TRUE(copy);
+  EXPECT_EQ(*copy, blob(1).bytes);
+  log->sweep(1);
+  EXPECT_THAT(files(), IsEmpty());
+
+  put_twice(blob(2));
+  restart();
+  log->sweep(1);
+  EXPECT_EQ(error_of(blob(2)), 0);
+  log->sweep(2);
+  EXPECT_THAT(files(), IsEmpty());
+}
+
 TEST_P(BlobLogTest, DamageCostsOnlyTheBlobThatItHits) {
   for (Position last = 1; last <= 5; last++) append(blob(last));
   save();
