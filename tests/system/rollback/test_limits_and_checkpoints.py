@@ -59,3 +59,26 @@ pause()
 print(is_fresh()), socket.socket(type=socket.SOCK_DGRAM).sendto(b"news", owned.getsockname())
 print(signal.SIGIO in signal.sigpending(), fcntl.fcntl(owned, fcntl.F_GETOWN) == os.getpid())""")).heal()
     assert job.output == "True\nTrue True\n" and WAITED not in job.stats["waits"]
+
+
+@pytest.mark.parametrize("pages", [40, 400], ids=["small", "over a megabyte"])
+def test_locked_pages_that_mremap_has_moved_or_added_are_still_locked_after_a_rollback(lab, pages):
+    job = Stale(lab, guessing_python(lab, f"""import mmap
+def start(): return ctypes.addressof(ctypes.c_char.from_buffer(memory))
+memory = mmap.mmap(-1, 2 * 4096, mmap.MAP_PRIVATE)
+assert call(149, start(), 2 * 4096) == 0
+memory.resize({pages} * 4096)
+pause()
+print(is_fresh(), sum(call(26, start() + page * 4096, 4096, 3) != 0 for page in range({pages})))""")).heal()
+    assert job.output == f"True {pages}\n"
+
+
+def test_a_socket_that_has_got_the_number_of_an_owned_one_gets_no_owner_from_a_rollback(lab):
+    """P1. The SIGIO for its unread datagram would kill the process."""
+    job = Stale(lab, guessing_python(lab, """import fcntl
+with socket.socket(type=socket.SOCK_DGRAM) as owned: fcntl.fcntl(owned, fcntl.F_SETOWN, os.getpid())
+(other := socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", 0))
+fcntl.fcntl(other, fcntl.F_SETFL, os.O_ASYNC), other.sendto(b"news", other.getsockname())
+pause()
+print(is_fresh(), fcntl.fcntl(other, fcntl.F_GETOWN))""")).heal()
+    assert job.output == "True 0\n"

@@ -96,8 +96,9 @@ bool clone_into(Checkpoint& checkpoint) {
   AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
   Uninherited state;
   // Freezing looks at the pending signals, and may find one that forbids a clone.
-  const bool may_clone = freeze_other_threads() &&
-                         program().kept_by_kernel() == CloneObstacle::none &&
+  const bool is_frozen = freeze_other_threads();
+  if (is_frozen) forget_socket_without_owner();
+  const bool may_clone = is_frozen && program().kept_by_kernel() == CloneObstacle::none &&
                          could_revive_threads() && state.is_current();
   forget_unlocked_pages();
   const long pid = may_clone ? clone_for(checkpoint.pid) : -EAGAIN;

@@ -9,6 +9,10 @@ namespace {
 uintptr_t pages[kMiB / kPage];
 size_t page_count;
 
+bool is_unlocked(uintptr_t page) {
+  return sys(SYS_msync, page, kPage, MS_ASYNC | MS_INVALIDATE) != -EBUSY;
+}
+
 bool remember(uintptr_t start, size_t length) {
   if (length > std::size(pages) * kPage) return false;
   for (uintptr_t page = start & ~(kPage - 1); page < start + length; page += kPage) {
@@ -31,10 +35,13 @@ long sys_mlock(const SyscallArgs& call) {
   return result;
 }
 
+void note_remapped(uintptr_t start, size_t length) {
+  if (page_count == 0 || is_unlocked(start)) return;
+  forget_unlocked_pages();
+  if (!remember(start, length)) program().needs_real_process = CloneObstacle::locked_memory;
+}
+
 void forget_unlocked_pages() {
-  const auto is_unlocked = [](uintptr_t page) {
-    return sys(SYS_msync, page, kPage, MS_ASYNC | MS_INVALIDATE) != -EBUSY;
-  };
   page_count = std::remove_if(pages, pages + page_count, is_unlocked) - pages;
 }
 

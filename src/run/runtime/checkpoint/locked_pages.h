@@ -11,6 +11,8 @@ namespace ahead::run {
 
 // For mlock and mlock2. A process that locks more than a megabyte goes without checkpoints.
 long sys_mlock(const SyscallArgs& call);
+// After mremap, which takes a lock along to the new address, and extends it to what it adds.
+void note_remapped(uintptr_t start, size_t length);
 // In the process, with its other threads frozen.
 void forget_unlocked_pages();
 // In the clone.

@@ -57,6 +57,14 @@ bool own_terminal_by_first_pid(int fd, const f_owner_ex& owner) {
 
 void own_terminal_by_real_pid() { take_terminal_back(); }
 
+void forget_socket_without_owner() {
+  const int fd = program().owned_terminal.value_or(-1);
+  if (fd < 0 || !is_socket(fd) || sys(SYS_fcntl, fd, F_GETOWN) != 0) return;
+  program().owned_terminal.reset();
+  // The owned one may still be open under another number.
+  program().needs_real_process = CloneObstacle::signal_owner;
+}
+
 void own_terminal_if_no_relay() {
   if (!program().owned_terminal) return;
   const int owned = *program().owned_terminal;

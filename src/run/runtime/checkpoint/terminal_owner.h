@@ -17,6 +17,9 @@ namespace ahead::run {
 bool own_terminal_by_first_pid(int fd, const f_owner_ex& owner);
 // For what a relay cannot pass on: the descriptor that comes with a signal chosen by F_SETSIG.
 void own_terminal_by_real_pid();
+// Before a clone, which could not tell a socket whose owner has died from one that never had any.
+// The descriptor may have been closed, and its number given to such a socket.
+void forget_socket_without_owner();
 // In a checkpoint that has just been resumed. A rollback leaves no relay if a debugger has the old
 // process, and one that is stuck in a call takes no signals.
 void own_terminal_if_no_relay();

@@ -3,6 +3,7 @@
 #include "fs/blocks.h"
 #include "fs/snapshot.h"
 #include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/checkpoint/locked_pages.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/claimed_mappings.h"
 #include "run/runtime/mm/dead_mount.h"
@@ -437,7 +438,7 @@ long sys_msync(const SyscallArgs& call) {
   return result;
 }
 
-long sys_mremap(const SyscallArgs& call) {
+static long remap(const SyscallArgs& call) {
   auto* const start = reinterpret_cast<char*>(call.arguments[0]);
   const size_t length = whole_pages(call.arguments[1]), wanted = whole_pages(call.arguments[2]);
   const int flags = static_cast<int>(call.arguments[3]);
@@ -479,6 +480,12 @@ long sys_mremap(const SyscallArgs& call) {
   table.insert(moved);
   if (moved.must_stay_open) move_to_mount(moved.start, wanted);
   if (target) release_unmapped_files();
+  return result;
+}
+
+long sys_mremap(const SyscallArgs& call) {
+  const long result = remap(call);
+  if (result >= 0) note_remapped(result, call.arguments[2]);
   return result;
 }
 
