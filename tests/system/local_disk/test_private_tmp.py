@@ -21,6 +21,10 @@ USES = {
     "a socket": (f"""{PYTHON} -c 'from socket import *
 listener, near = create_server("/tmp/NAME", family=AF_UNIX), socket(AF_UNIX)
 near.connect("/tmp/NAME"), near.send(b"text"), print(listener.accept()[0].recv(9))'; ls /tmp""", "b'text'\nNAME\n"),
+    "a socket by other paths": (f"""ln -s /tmp link; ln -s /tmp/NAME /tmp/alias; {PYTHON} -c 'from socket import *
+listener = create_server("link/NAME", family=AF_UNIX)
+print([socket(AF_UNIX).connect_ex(path) for path in ("/tmp/NAME", "//tmp/NAME", "/usr/../tmp/NAME", "link/NAME", "/tmp/alias")])'
+        ls /tmp""", "[0, 0, 0, 0, 0]\nalias\nNAME\n"),
     "a plain program": ("echo text >/tmp/NAME; setpriv cat $AHEAD_TMP/NAME; cat /tmp/NAME; cd /tmp; pwd -P",
                         "text\ntext\n/tmp\n")}
 

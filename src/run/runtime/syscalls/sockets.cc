@@ -217,7 +217,7 @@ long sys_bind(const SyscallArgs& given) {
   const int fd = static_cast<int>(call.arguments[0]);
   auto length = static_cast<socklen_t>(call.arguments[2]);
   SocketAddress real;
-  AHEAD_PASS(real.redirect(call.arguments[1], length));
+  AHEAD_PASS(real.redirect(call.arguments[1], length, Follow::no));
   call.arguments[2] = length;
   AHEAD_PASS(require_socket(fd));
   if (SocketPath path; read_socket_path(call.arguments[1], length, path))

@@ -24,7 +24,7 @@ void show_as_tmp(Path& path) {
   path.cut_to(kTmp.size() + rest);
 }
 
-long SocketAddress::redirect(long& address, socklen_t& length) {
+long SocketAddress::redirect(long& address, socklen_t& length, Follow follow) {
   constexpr size_t kPathAt = offsetof(sockaddr_un, sun_path);
   const auto* given = reinterpret_cast<const sockaddr_un*>(address);
   if (!job().settings.has_private_tmp || !given || length <= kPathAt || length > sizeof *given ||
@@ -32,9 +32,21 @@ long SocketAddress::redirect(long& address, socklen_t& length) {
     return 0;
   std::string_view path(given->sun_path, length - kPathAt);
   path = path.substr(0, path.find('\0'));
+  if (path.empty()) return 0;
+  const std::string_view folder = job().settings.private_tmp.text();
+  // It may lead there through a link, or by another spelling. But programs also use links, as in
+  // /proc/self/fd, to reach a socket whose whole path would not fit.
+  Path walked;
+  walked.assign(path);
+  Target target;
+  AHEAD_PASS(resolve(AT_FDCWD, walked.c_str(), follow, target));
+  if (Path shown; !target.in_share && shown.assign(target.given)) {
+    show_temp_folder(shown);
+    const bool fits = folder.size() + shown.length - kTmp.size() < sizeof real_.sun_path;
+    if (fits && names_private_tmp(shown.text())) walked.assign(shown.text()), path = walked.text();
+  }
   if (!names_private_tmp(path)) return 0;
   path.remove_prefix(kTmp.size());
-  const std::string_view folder = job().settings.private_tmp.text();
   if (folder.size() + path.size() >= sizeof real_.sun_path) return -ENAMETOOLONG;
   real_ = {.sun_family = AF_UNIX};
   path.copy(real_.sun_path + folder.copy(real_.sun_path, folder.size()), path.size());

@@ -31,7 +31,7 @@ void show_as_tmp(Path& path);
 class SocketAddress {
  public:
   // Changes the two, to point into this object if need be.
-  long redirect(long& address, socklen_t& length);
+  long redirect(long& address, socklen_t& length, Follow follow = Follow::yes);
   template <class T>
   long redirect(T*& address, socklen_t& length) {
     long word = as_word(address);
