@@ -15,7 +15,7 @@ the supervisor reads the dead process's clock and limit before it reaps it, and 
 | The supervisor sends the signal when the sum of both times reaches the limit, once that time is confirmed | Chosen. It comes up to half a second and a round trip late |
 
 **`SEM_UNDO`.** One such step barred checkpoints for good. The runtime now keeps the kernel's sums, for four semaphores, and bars them only while one is not zero.
-A `semctl` that sets the value while the process holds the semaphore clears the kernel's sum and not ours; the relay then keeps the difference until the process ends, as the real process would have.
+A `semctl` that sets the value while the process holds the semaphore clears the kernel's sum and not ours; the relay then keeps the difference until the process ends. It ends a moment after the process, so a parent that looks straight after its `wait` can still find the old value.
 
 That did little for fakeroot: a package built both ways went from 34 s to 29. Each `stat` there is a message to a daemon, through a System V queue or a new TCP connection,
 and each message waits for its sender's guesses. The queue has a key by which any process of the user can reach it, so it cannot become a channel of the job's as a pipe does.
