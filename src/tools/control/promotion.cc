@@ -161,26 +161,29 @@ Result<bool> Promoter::close_main_site(const SiteCut& cut) {
       if (!main_.find(server)) main_.servers.push_back({0, server});
     }
   }
-  const bool is_given_up = arguments_.has("--old-site-is-off");
-  main_.ask(AskSite{}, is_given_up ? kAnswerWithin / 2 : kAnswerWithin);
-  forget_silent(main_);
-  // A group that is mostly closed may still have its sequencer on an open server. But that ends
-  // with the writ, which takes its majority away.
-  const auto check_answers = [&]() -> Status {
-    const GroupId silent = main_.silent_group(cut.main);
-    if (silent == 0) return {};
+  if (arguments_.has("--old-site-is-off")) {
+    main_.ask(AskSite{}, kAnswerWithin / 2);
+    forget_silent(main_);
+    main_.ask(CloseSite{true}, kAnswerWithin);
+    return main_.silent_group(cut.main) == 0 && hand_over_last_cut(kForStragglers);
+  }
+  // Most of each group would not do. A server that stays open can become a sequencer, and the
+  // closed ones then help it to save users' changes after the last cut.
+  const auto ask_each = [this](const auto& request) -> Status {
+    const Status answered = retry_for(kForStragglers, [&] {
+      main_.ask(request, kAnswerWithin);
+      return check_all_answer(main_);
+    });
+    if (answered) return {};
     return Error{EHOSTDOWN,
-                 concat("group ", silent,
-                        " of the main site does not answer, so it cannot "
-                        "be stopped. Make sure that no user can reach that site, and then "
-                        "give --old-site-is-off")};
+                 concat("the main site cannot be stopped (", answered.error().message,
+                        "). Start each server that does not answer. Or make sure that no user can "
+                        "reach those, and then give --old-site-is-off")};
   };
-  if (!is_given_up) AHEAD_TRY(check_answers());
-  main_.ask(CloseSite{true}, kAnswerWithin);
-  Status handed_over = check_answers();
-  if (handed_over) handed_over = hand_over_last_cut(is_given_up ? kForStragglers : patience_);
-  if (!is_given_up) AHEAD_TRY(handed_over);
-  return bool(handed_over);
+  AHEAD_TRY(ask_each(AskSite{}));
+  AHEAD_TRY(ask_each(CloseSite{true}));
+  AHEAD_TRY(hand_over_last_cut(patience_));
+  return true;
 }
 
 Status Promoter::hand_over_last_cut(Clock::duration patience) {
