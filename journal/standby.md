@@ -39,6 +39,9 @@ An old server that starts is refused by the new site as revoked, and takes that 
 
 A client's link prefers the higher epoch, and a new group's epochs begin low. The site number is therefore the top of the epoch, which also keeps two sites' dates apart.
 
+A change of sites first closed only most servers of each group, on the thought that the writ would end the rest. But closed servers still vote. One that was down during the closing came back, became the sequencer,
+and saved a job's writes after the last cut, while the command said that everything had been handed over. Every server must now answer. A closing that is an entry of the log would lift that need.
+
 ## Clients that have seen a lost write
 
 | Option | Against |
@@ -53,6 +56,9 @@ They get `ESTALE` once the new mount is in place, which makes Linux resolve the 
 
 On a shared host the first test showed that nobody named a user's losses until that user came back, since a user's client starts at their first call. The next run now starts those that have left a note.
 The other users' clients, which may not have heard of the promotion when the daemon stops, leave their notes too.
+
+A daemon that was killed before the promotion went by the points in its saved cache, which are old. Its successor sent the unsent writes, and a job went on and exited with 0 although its saved lines were gone.
+Noting each point durably would cost a write for every batch, so the client notes only its site's number, and takes the worst for granted.
 
 A client counts as having seen whatever its answers' log points cover, so one that did anything in a busy volume after the cut starts afresh, even if none of its own files changed.
 

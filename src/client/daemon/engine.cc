@@ -192,6 +192,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
   Link& link = router_.link(volume);
   log_info("connected to ", address_of(volume, link.sequencer()));
   const std::string cluster = encode(welcome.cluster), owner = cluster + encode(welcome.user);
+  note_site(owner_.empty());
   if (owner_.empty()) {
     cluster_ = welcome.cluster;
     user_ = told_ = welcome.user;

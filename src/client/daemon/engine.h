@@ -106,6 +106,7 @@ class Engine {
   void leave_note_of_losses(const Promotion& promotion);
   void note_losses_before_stop();
   void report_losses();
+  void note_site(bool is_first_welcome);
   void tell_of_closes(const std::vector<ClosedFile>& files, bool are_by_jobs);
   void tell_of_names(const Facts& facts) const;
   void note_uses(const Batch& batch, Usage* usage);
@@ -120,7 +121,7 @@ class Engine {
 
   const ClientConfig config_;
   std::optional<Losses> unreported_ = load_note_of_losses(config_);
-  const bool follows_a_loss_ = unreported_.has_value();
+  std::atomic<bool> follows_a_loss_ = unreported_.has_value();
   Receipts receipts_;
   bool has_noted_losses_ = false;
   Cache& cache_;

@@ -1,4 +1,5 @@
 // The engine's part in the promotion of a standby: see docs/internals/standby.md.
+#include "base/durable.h"
 #include "base/log.h"
 #include "client/daemon/engine.h"
 
@@ -48,6 +49,21 @@ void Engine::note_losses_before_stop() {
       if (!promotion->has(volume, point.position)) return leave_note_of_losses(*promotion);
     }
   }
+}
+
+// A daemon that ended before it heard of a promotion has not said what it had seen. So its jobs and
+// its unsent writes may follow from any change that is lost.
+void Engine::note_site(bool is_first_welcome) {
+  const Promotion& latest = router_.promotion();
+  if (latest.site == 0) return;
+  const std::string path = config_.notes_folder() + "/site";
+  const auto bytes = read_file(path);
+  const SiteNumber noted = bytes ? decode<SiteNumber>(*bytes).value_or(0) : 0;
+  if (noted == latest.site) return;
+  if (is_first_welcome && (!latest.is_whole || latest.site != noted + 1))
+    follows_a_loss_ = has_gone_back_ = true;
+  if (const Status saved = replace_file(path, encode(latest.site)); !saved)
+    log_warning(saved.error().message);
 }
 
 void Engine::report_losses() {

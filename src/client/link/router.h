@@ -51,6 +51,7 @@ class Router {
   void stop(const Error& why);
 
   std::map<VolumeId, LogPoints> seen() const;
+  const Promotion& promotion() const { return promotion_; }
   SiteNumber site() const { return promotion_.site; }
   std::vector<StandbyProgress> standby_progress() const;
 

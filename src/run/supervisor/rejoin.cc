@@ -164,9 +164,11 @@ Result<Rejoined> try_to_rejoin(const Parting& parting) {
   Rejoined joined{.client = {.mount = *mount, .socket = std::move(*socket), .hello = hello}};
   AHEAD_TRY(assign(joined.client.welcome, ask<JobWelcome>(joined, hello)));
   const JobWelcome &before = parting.welcome, &now = joined.client.welcome;
-  if (now.segments_folder == before.segments_folder && !parting.is_fenced)
+  const bool is_same_daemon = now.segments_folder == before.segments_folder;
+  if (is_same_daemon && !parting.is_fenced)
     return Error{EIO, "the client daemon has cut the job off"};
-  if (now.cluster != before.cluster || now.user.uid != before.user.uid || now.has_gone_back)
+  const bool has_gone_back = now.has_gone_back && !(is_same_daemon && before.has_gone_back);
+  if (now.cluster != before.cluster || now.user.uid != before.user.uid || has_gone_back)
     return Error{EIO, "the client daemon has come back with another share, user or history"};
   if (!parting.is_fenced) AHEAD_TRY(settle_batches(parting, joined));
   AHEAD_TRY(correct_cache(joined, now.segments_folder != before.segments_folder));

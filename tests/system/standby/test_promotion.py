@@ -104,6 +104,54 @@ def test_writes_that_may_follow_from_lost_ones_are_set_aside(lab):
     assert office.plain("ls b; cat file").output == "old"
 
 
+def test_a_daemon_that_was_killed_before_the_promotion_builds_on_nothing_that_is_lost(lab):
+    two_volumes(lab)
+    office = lab.client("office")
+    unsent, writer = start_writer(lab, office, "os.O_APPEND"), Writer(office)
+    writer.await_more(), sync(office)
+    lab.site("main", "cut")
+    office.plain("echo lost >b/result")
+    lab.site("main", "kill")
+    order(unsent, "os.write(file, b'see b/result')"), order(unsent, "os.write(file, b'')")
+    office.daemon("kill")
+    standby(lab, "promote --old-site-is-off")
+    office.daemon("start")
+    eventually(lambda: set_aside(office) == {".appended": b"see b/result"})
+    writer.finish(125)
+    assert office.plain("ls b; cat file").output == "log\nold"
+    later = office.start("echo 1 >new; echo ready; read word; echo 2 >>new", "--relay-output", stdin=subprocess.PIPE)
+    later.expects_outage = True
+    later.read_line()
+    office.daemon("kill"), office.daemon("start")
+    later.tell("on\n"), later.finish()
+    assert lines_of(office, "new") == 2
+
+
+def test_a_job_outlives_both_its_daemon_and_a_promotion_that_loses_nothing(lab):
+    two_volumes(lab)
+    office = lab.client("office")
+    writer = Writer(office)
+    writer.await_more()
+    office.daemon("kill")
+    standby(lab, "promote")
+    office.daemon("start")
+    writer.await_more(), writer.finish()
+    assert lines_of(office, "a/log") == lines_of(office, "b/log") == writer.shown
+
+
+@pytest.mark.lab(servers=3, groups=1)
+def test_the_sites_change_places_only_if_each_old_server_is_closed_or_said_to_be_off(lab):
+    """One that came back open could become a sequencer, and save changes after the last cut."""
+    office = lab.client("office")
+    lab.server(3, "kill")
+    office.plain("echo 1 >file")
+    assert "server 3" in standby(lab, "promote", status=1).errors
+    office.plain("echo 2 >>file")
+    sync(office)
+    standby(lab, "promote --old-site-is-off")
+    assert lines_of(lab.client("other"), "file") == 2
+
+
 def test_a_call_by_path_waits_while_the_daemon_starts_afresh(lab):
     office = lab.client("office", "20ms")
     office.plain("echo kept >file")
