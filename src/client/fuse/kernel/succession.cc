@@ -44,8 +44,8 @@ void fail(const Fd& device, uint64_t request, int error) {
 }
 
 // To this daemon and its helpers, which ask with statfs, it is a dead mount from the start.
-void serve_former_mount(const Fd& device, std::vector<uint64_t> held, const std::string& point) {
-  const std::optional<KernelInode> former = kernel_inode(point);
+void serve_former_mount(const Fd& device, std::vector<uint64_t> held, const std::string& point,
+                        std::optional<KernelInode> former) {
   std::vector<char> buffer(2 * kMiB);  // the kernel wants room for its largest write
   bool is_replaced = false;
   for (auto end = Clock::now() + kLongestWait; former && Clock::now() < end;) {
@@ -112,7 +112,9 @@ void take_over(const std::string& mount_point) {
   sigset_t all, before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread(serve_former_mount, Fd(number), std::move(held), mount_point).detach();
+  // By the time that the thread runs, the new mount may be there.
+  const std::optional<KernelInode> former = kernel_inode(mount_point);
+  std::thread(serve_former_mount, Fd(number), std::move(held), mount_point, former).detach();
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 

@@ -113,7 +113,14 @@ ssize_t read_request(int device, void* buffer, size_t size, void* state) {
   ssize_t length = 0;
   do {
     const auto turn = mount.page_keeper.turn_to_read();
-    length = mount.reader_throttle.read_request(device, buffer, size);
+    header->len = 0;
+    try {
+      length = mount.reader_throttle.read_request(device, buffer, size);
+    } catch (...) {
+      // Workers::run() cancels this thread, and that can strike once `read` has taken a request.
+      if (header->len != 0) succession::hold(header->unique, header->opcode);
+      throw;
+    }
     if (length > 0) mount.page_keeper.note_request(*header);
     if (length > 0 && header->nodeid == kPrivateNode) header->nodeid = kByInodeNode;
   } while (length > 0 && is_about_hidden_file(length));
