@@ -96,7 +96,10 @@ so a request now counts bytes from a point, and its parts may begin or end withi
 With ten labs on four cores, at a load of about 200, nine of some 90 runs of the standby's tests failed within the same minutes, and their messages were lost. One lab was left with its mount. Its log shows a queue of 3.5 s at the main site,
 and a daemon that had started afresh and had yet to connect when the lab went down. Nine copies of that test at once, at a load of 300, then passed. The cause is not known.
 
-One cause of chance failures has been found since: a call by path got `ECONNABORTED` in one of 40 fresh starts under load. A mount thread that is cancelled just after its `read` has taken a request dropped that request. It now passes it on.
+With some twenty labs on four cores, the same queue came back in two runs of the test that changes sites twice. Its job was still running 100 s after it had been told to stop, while the sequencers were busy.
+That job writes to two volumes in turn without waiting, so it has probably run further ahead than starved servers can save in that time.
+
+Another cause of chance failures: a call by path got `ECONNABORTED` in one of 40 fresh starts under load. A mount thread that is cancelled just after its `read` has taken a request dropped that request. It now passes it on.
 
 Once in some 300 promotions under load, a change of sites with two groups of one server ended after 60 s with "the standby is promoted, but does not serve everything yet: / has no sequencer". A job had been writing to both groups until its daemon was killed.
 The first group's new server had logged both its sequencers, and then answered neither the command nor the second group, and logged no more. Whether it had died or hung is not known.

@@ -77,6 +77,7 @@ def test_the_standby_names_what_it_had_received_of_a_client_that_is_lost_too(lab
     office.plain("mkdir a/deep; echo one >a/deep/old; echo one >a/deep/same")
     sync(office)
     on_standby(lab, 2, "kill")
+    office.plain("echo two >b/file; sync b/file")  # or that server would hold the later cuts once it is back
     office.plain("echo two >a/deep/old; echo two >a/deep/new-and-unmistakable")
     inboxes = lab.folder / "standby/server-1/data"
     eventually(lambda: subprocess.run(["grep", "-rqs", "new-and-unmistakable", inboxes]).returncode == 0)
