@@ -64,7 +64,9 @@ std::vector<std::string> Arrival::sources() const {
 // It keeps the entries that follow its loan only once it knows of the move.
 Status Arrival::approach(cluster::Caller& caller, const std::string& source) {
   const auto table = premises_.directory.table();
-  AHEAD_TRY(caller.ask_all({source}, cluster::ExchangeTables{table->version, *table}, 2s)[0]);
+  const auto answers =
+      caller.ask_all({source}, cluster::ExchangeTables{table->version, *table}, 2s);
+  AHEAD_TRY(answers[0]);
   return {};
 }
 
