@@ -1,7 +1,6 @@
 """Servers whose disks fill, and the collection of dead content."""
 import contextlib
 import os
-import re
 import shutil
 import time
 from pathlib import Path
@@ -235,6 +234,7 @@ def test_dead_content_is_collected_though_the_server_is_restarted(lab, case):
     office.plain("head -c 1100M /dev/urandom >kept; head -c 200M /dev/urandom >large")
     lab.server(1, "stop"), lab.server(1, "start")
     before = packed_bytes(lab)  # a slow upload leaves garbage of its own, which is tolerated
+    logged = len(lab.logs()["server-1"])
     office.plain("rm large")
     for _ in range(4):
         time.sleep(16)
@@ -242,7 +242,8 @@ def test_dead_content_is_collected_though_the_server_is_restarted(lab, case):
             lab.server(1, "stop"), lab.server(1, "start")
         office.plain("date >>diary")
     assert before - packed_bytes(lab) > 100 << 20
-    assert re.search(r"swept 2\d\d\.\d MiB of dead chunks", lab.logs()["server-1"])  # so it was the removed file that went
+    # So it was the removed file that went. A sweep that a restart cuts short logs nothing, and the next finds less to remove.
+    eventually(lambda: "of dead chunks, and kept 1.1 GiB" in lab.logs()["server-1"][logged:])
 
 
 @needs_root
