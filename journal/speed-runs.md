@@ -397,3 +397,62 @@ No other median is above the release's worst run. The medians miss every bar, at
 
 **Under `ahead run` both commits are far slower than `b55def90` was [above](#against-the-baseline):** a full build takes 4.0 times as long as on local disk, against 2.4.
 We did not time that commit again, so we do not know whether the code, the check or the machine has changed.
+
+## Fewer turns and waits
+
+`bd990b21` against the release, `989d9ddd`, in three alternating runs each, on a quiet machine of 32 cores (a virtual one, AMD EPYC). These are the acceptance check's builds, one round in each run,
+printing on a terminal, over 60 ms and 1 Gbit/s, with three servers and the lab's default settings. Every build printed and saved the same as on local disk.
+A run's processors together waited 7, 26 and 170 s for their host with the release, and 55, 41 and 100 s with `bd990b21`. Each cell has the three runs' times over local disk's, and then their median.
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `989d9ddd`, `ahead shell` | 1.35, 1.34, 1.06: **1.34** | 1.48, 1.36, 1.33: **1.36** | 1.13, 1.17, 1.28: **1.17** | 1.05, 1.02, 1.13: **1.05** | 1.33, 1.44, 1.45: **1.44** |
+| `bd990b21`, `ahead shell` | 1.48, 1.41, 1.45: **1.45** | 1.36, 1.46, 1.25: **1.36** | 1.17, 1.08, 1.28: **1.17** | 1.29, 1.24, 1.18: **1.24** | 1.58, 1.47, 1.15: **1.47** |
+| `989d9ddd`, `ahead run` | 3.91, 3.87, 2.72: **3.87** | 3.53, 3.82, 3.82: **3.82** | 1.96, 1.88, 1.71: **1.88** | 1.05, 1.10, 1.12: **1.10** | 4.81, 4.01, 5.51: **4.81** |
+| `bd990b21`, `ahead run` | 2.34, 2.25, 2.34: **2.34** | 2.18, 2.47, 2.06: **2.18** | 1.61, 1.58, 1.81: **1.61** | 1.05, 1.20, 1.02: **1.05** | 2.62, 2.35, 2.80: **2.62** |
+
+The same runs in seconds, on the share and on local disk:
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `989d9ddd`, `ahead shell` | 5.00/3.70, 5.87/4.38, 5.28/4.96 | 5.41/3.66, 5.36/3.94, 5.92/4.45 | 2.48/2.20, 2.55/2.17, 3.80/2.98 | 0.67/0.64, 0.59/0.58, 1.06/0.94 | 5.44/4.10, 4.95/3.44, 7.78/5.35 |
+| `bd990b21`, `ahead shell` | 6.21/4.21, 5.80/4.11, 6.46/4.46 | 5.63/4.13, 5.75/3.93, 6.09/4.87 | 2.92/2.49, 2.44/2.26, 2.89/2.26 | 0.87/0.68, 0.89/0.72, 0.74/0.63 | 6.16/3.90, 5.98/4.06, 5.84/5.10 |
+| `989d9ddd`, `ahead run` | 16.12/4.12, 17.13/4.43, 15.31/5.63 | 15.20/4.31, 17.87/4.67, 17.73/4.64 | 4.57/2.33, 4.34/2.31, 4.80/2.80 | 0.69/0.66, 0.71/0.64, 0.69/0.62 | 19.81/4.12, 18.37/4.59, 19.54/3.55 |
+| `bd990b21`, `ahead run` | 10.59/4.53, 9.47/4.22, 10.26/4.39 | 9.48/4.34, 9.81/3.97, 10.35/5.03 | 4.01/2.50, 3.74/2.36, 4.23/2.34 | 0.76/0.72, 0.85/0.71, 0.73/0.72 | 11.01/4.20, 10.96/4.67, 11.05/3.94 |
+
+**Under `ahead run` the cold, full and contended builds take about 40% less time.** Each of their runs beats the release's best. The incremental build's gain is within the spread of the ratios.
+
+**`ahead shell` has gained nothing, and its cold and no-op builds look slower.** All three ratios of each are above the release's worst.
+The no-op build took 190, 170 and 110 ms more than on local disk, and the release's 30, 10 and 120 ms more. [The last comparison](#after-the-cures-of-the-known-issues) pointed the same way, so that one is probably real.
+The cold build is less sure: the release had 1.42 in that comparison, and its 1.06 here comes of a slow local build. The contended build's median is also just above the release's worst. We did not look for causes.
+
+| The bar; the median's seconds over it, after two round trips | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `ahead shell` | 1.15; 1.21 | 1.05; 1.17 | 1.05; 0.19 | 0.9; 0.12 | 1.3; 0.58 |
+| `ahead run` | 1.7; 2.68 | 1.6; 2.42 | 1.4; 0.39 | 0.9; met | 2.0; 2.49 |
+
+The one bar that is met is met by 10 ms.
+
+### The check's scripts of other tools
+
+The same commits on another such machine, under `ahead run --relay-output` over 60 ms. Each of three alternating runs started a new lab and ran each script once, where the check runs it three times in one lab.
+The last column is the check's own way, once, for the seven short scripts. The release has no `--private-tmp`, so it ran `scratch-in-tmp` without, and that row compares the option with its absence.
+Every job printed the same as on local disk; no other client looked at what was saved. Each pair is seconds on the share and on local disk.
+
+| Script | `989d9ddd` | `bd990b21` | The bar, by the median | `bd990b21`, in one lab |
+|---|---|---|---|---|
+| `own-tcp-connection` | 18.31/0.12, 18.27/0.14, 20.16/0.11 | 0.20/0.12, 0.18/0.13, 0.21/0.22 | Met | 0.18/0.18, 0.17/0.16, 0.14/0.11 |
+| `readonly-shared-mapping` | 9.71/0.07, 9.69/0.06, 9.72/0.09 | 0.36/0.07, 0.25/0.08, 0.27/0.11 | Met | 0.25/0.08, 0.26/0.11, 0.26/0.07 |
+| `sqlite-wal-regression` | 26.43/0.06, 26.86/0.05, 25.74/0.06 | 0.29/0.06, 0.22/0.05, 0.30/0.11 | Met | 0.22/0.06, 0.23/0.05, 0.23/0.06 |
+| `cpu-time-limit` | 2.95/0.15, 3.06/0.17, 2.86/0.16 | 0.43/0.15, 0.41/0.15, 0.75/0.27 | Met | 0.43/0.16, 0.42/0.18, 0.36/0.16 |
+| `merged-coverage` | 9.72/0.82, 9.81/0.76, 10.40/0.79 | 1.12/0.77, 1.13/0.77, 1.14/0.84 | Met | 1.05/1.11, 1.08/0.79, 1.11/0.85 |
+| `large-simulator` | 17.36/1.66, 16.14/1.69, 17.21/1.65 | 2.50/1.59, 2.57/1.64, 2.61/2.07 | Met | Not run |
+| `mapped-linker-output` | 5.48/0.64, 5.46/0.61, 5.28/0.63 | 1.19/0.60, 1.17/0.58, 2.93/3.01 | Missed by 0.05 | 1.17/0.64, 1.14/0.59, 1.14/0.57 |
+| `scratch-in-tmp` | 9.52/0.20, 9.44/0.18, 9.61/0.18 | 0.69/0.20, 0.61/0.19, 0.72/0.23 | Missed by 0.06 | 0.66/0.21, 0.64/0.21, 0.64/0.22 |
+| `package-under-fakeroot` | 31.00/0.36, 31.02/0.35, 31.33/0.37 | 21.05/0.40, 21.06/0.38, 21.36/0.39 | Missed by 20.21 | Not run |
+
+**Six of nine meet the bar, and the release met none.** The bar is 1.3 times local disk's time (2 for `large-simulator`), plus 0.36 s. The runs in one lab gave the same verdicts.
+In the third run of `bd990b21` the processors together waited 69 s for their host, against under 1 s in the other five. In that run alone `cpu-time-limit` missed, and `mapped-linker-output` passed because local disk was slow.
+
+The acceptance check's seven tests of the promises all held at `bd990b21`, in one run with `AHEAD_LEASES=off`.
+The real flows, the contended tail, `--output pipe` and `file`, and `clock_keeps_running = false` were not timed again.
