@@ -28,12 +28,12 @@ using Role = Resident::Role;
 bool exists(const std::string& path) { return ::access(path.c_str(), F_OK) == 0; }
 
 // Beside those that the ports leave free, and a few clients'. A volume takes about 14 when it is
-// empty.
-bool has_descriptors_for_a_volume() {
-  constexpr size_t kForVolume = 40;
+// empty, and a client may have two connections to each.
+bool has_descriptors_for_a_volume(size_t volumes) {
+  const size_t needed = 40 + 2 * (volumes + 1);
   const Fd lowest_free(::open("/", O_PATH | O_CLOEXEC));
   const size_t all = most_descriptors();
-  return lowest_free && lowest_free.get() + kForVolume + std::min(all / 8, kSpareDescriptors) < all;
+  return lowest_free && lowest_free.get() + needed + std::min(all / 8, kSpareDescriptors) < all;
 }
 
 // Whether this old copy of a volume ends with the freeze from which the present one began.
@@ -513,7 +513,7 @@ std::vector<VolumeStatus> Host::hosted() const {
   lock.unlock();
   std::vector<VolumeStatus> statuses;
   for (const auto& [name, resident] : all) statuses.push_back(resident->status());
-  const bool lacks_descriptors = !has_descriptors_for_a_volume();
+  const bool lacks_descriptors = !has_descriptors_for_a_volume(statuses.size());
   const auto known = table();
   for (VolumeStatus& status : statuses) {
     status.lacks_descriptors = lacks_descriptors;
