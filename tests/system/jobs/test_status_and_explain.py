@@ -50,7 +50,8 @@ def test_a_rollback_is_blamed_on_a_file_and_its_writer(lab):
     begins, ends = ({(event["cat"], event["id"], event["name"]): event for event in events if event["ph"] == phase}
                     for phase in "be")
     assert begins.keys() == ends.keys() and all(0 <= begins[key]["ts"] <= ends[key]["ts"] for key in begins)
-    assert {name for _, _, name in begins} == {"command", "saving", "batch", "failed batch", "rollback"}
+    assert {name for _, _, name in begins} == {"command", "saving", "preparing a batch", "batch", "failed batch",
+                                               "outside effects", "rollback"}
     assert any(event["args"].get("header") == blame for event in begins.values())
 
 

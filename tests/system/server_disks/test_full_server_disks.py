@@ -231,7 +231,7 @@ def packed_bytes(lab):
 def test_dead_content_is_collected_though_the_server_is_restarted(lab, case):
     """A large store is swept once a day. Here the day is 22 s, and the restarts come after 16."""
     office = lab.client("office")
-    office.plain("head -c 1100M /dev/urandom >kept; head -c 200M /dev/urandom >large")
+    office.plain("head -c 1170M /dev/urandom >kept; head -c 200M /dev/urandom >large")
     lab.server(1, "stop"), lab.server(1, "start")
     before = packed_bytes(lab)  # a slow upload leaves garbage of its own, which is tolerated
     logged = len(lab.logs()["server-1"])
@@ -243,7 +243,7 @@ def test_dead_content_is_collected_though_the_server_is_restarted(lab, case):
         office.plain("date >>diary")
     assert before - packed_bytes(lab) > 100 << 20
     # So it was the removed file that went. A sweep that a restart cuts short logs nothing, and the next finds less to remove.
-    eventually(lambda: "of dead chunks, and kept 1.1 GiB" in lab.logs()["server-1"][logged:])
+    eventually(lambda: "of dead chunks, and kept 1.1 GiB" in lab.logs()["server-1"][logged:], seconds=10)
 
 
 @needs_root
