@@ -30,13 +30,13 @@ Result<Lab> Lab::open(const std::string& folder) {
 }
 
 Status Lab::save() const {
-  return write_toml(
-      path("lab.toml"),
-      {concat("network = '", network, "'"), concat("servers = ", servers),
-       concat("groups = ", groups), concat("peers_relayed = ", std::boolalpha, peers_relayed),
-       concat("has_second_site = ", std::boolalpha, has_second_site),
-       concat("is_second_site = ", std::boolalpha, is_second_site),
-       concat("numbers_before = ", numbers_before)});
+  std::vector<std::string> lines = {concat("network = '", network, "'"),
+                                    concat("servers = ", servers), concat("groups = ", groups),
+                                    concat("peers_relayed = ", std::boolalpha, peers_relayed)};
+  if (has_second_site) lines.emplace_back("has_second_site = true");
+  if (is_second_site) lines.emplace_back("is_second_site = true");
+  if (numbers_before != 0) lines.push_back(concat("numbers_before = ", numbers_before));
+  return write_toml(path("lab.toml"), lines);
 }
 
 std::vector<std::string> Lab::clients() const {
