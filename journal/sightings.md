@@ -36,3 +36,4 @@ None of these has a test. The bugs that we can show are in [the known issues](..
 - On a shared host, a `chgrp` that changes nothing can be refused just after another client's, and so can a rename between two links of one file in a folder that may not be written.
 - Once, on overloaded cores, an audit of two groups ended with servers that were not all back within 120 s.
 - Once, at a load of 250 and with process ids nearly used up, a job's `fchmod` of an inherited file gave `ENOTCONN` after its daemon was killed and started again (`test_a_change_waits_while_there_is_no_daemon`). It passed in 143 further runs.
+- Once in some 640 promotions, a standby's first server fell silent just after it was promoted: see [the standby](standby.md#seen-once).
