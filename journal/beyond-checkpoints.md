@@ -14,12 +14,6 @@ the supervisor reads the dead process's clock and limit before it reaps it, and 
 | Lower a resumed checkpoint's limit by the time already used | Not built. Its children would inherit the lower hard limit, and nobody could raise it again |
 | The supervisor sends the signal when the sum of both times reaches the limit, once that time is confirmed | Chosen. It comes up to half a second and a round trip late |
 
-**`SEM_UNDO`.** One such step barred checkpoints for good. The runtime now keeps the kernel's sums, for four semaphores, and bars them only while one is not zero.
-A `semctl` that sets the value while the process holds the semaphore clears the kernel's sum and not ours; the relay then keeps the difference until the process ends. It ends a moment after the process, so a parent that looks straight after its `wait` can still find the old value.
-
-That did little for fakeroot: a package built both ways went from 34 s to 29. Each `stat` there is a message to a daemon, through a System V queue or a new TCP connection,
-and each message waits for its sender's guesses. The queue has a key by which any process of the user can reach it, so it cannot become a channel of the job's as a pipe does.
-
 **`mlock`.** A clone inherits no locks. The runtime remembers up to 256 pages that may be locked, asks the kernel about each before a fork (`msync` with `MS_INVALIDATE` gives `EBUSY`), and the checkpoint locks those before it parks.
 So gpg's keys stay out of swap in its checkpoints too.
 
@@ -30,6 +24,7 @@ So gpg's keys stay out of swap in its checkpoints too.
 | Reason | Can it be ended? |
 |---|---|
 | System V memory, and named memory that only the job uses | It cannot be made the job's own: any process of the user can attach it by its key or name at any moment, and the kernel asks nobody. Linux allows that even after `IPC_RMID`. Named memory does not bar checkpoints: it is write-protected, and only a store waits. System V memory could be treated so too, if `shm_nattch` were hidden or waited for, since checkpoints would count in it. That is not built |
+| `SEM_UNDO` | We once kept the kernel's sums ourselves, and barred checkpoints only while one was not zero. That was wrong: anybody's `semctl` clears the kernel's sum and not ours, and no call reads it back. The relay of a rolled-back process then kept the difference, so a parent that looked straight after its `wait` found the old value. It had gained little: a package built with both kinds of fakeroot went from 34 s to 29. Checkpoints could share the adjustments by `CLONE_SYSVSEM`, but a killed process's parent would then have to wait for all its checkpoints and relays to die |
 | `mlockall`, or over 1 MiB of `mlock` | Not usefully. The checkpoint would have to lock its own copy of all of it, at every fork |
 | `F_SETOWN` for a pipe, for a second descriptor, or with `F_SETSIG` | The first two could be, with a list of owned descriptors. With `F_SETSIG` signals queue, and nothing tells how many a dead owner has missed |
 | `mq_notify`, `io_setup`, a timer of processor time | The kernel keeps a registration, a ring or a count for the real process, and has no call that reads it back |

@@ -58,7 +58,7 @@ std::string_view text_of(CloneObstacle obstacle) {
     case locked_memory:
       return "it has locked more than a megabyte of memory";
     case semaphore_to_undo:
-      return "it holds a System V semaphore with SEM_UNDO";
+      return "it has changed a System V semaphore with SEM_UNDO";
     case message_notice:
       return "it has called mq_notify";
     case signal_owner:

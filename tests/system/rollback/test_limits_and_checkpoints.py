@@ -30,7 +30,7 @@ print("outlived")""")).heal(status=None)
 
 
 @pytest.mark.parametrize("is_held", [False, True], ids=["given back", "held"])
-def test_a_semaphore_with_sem_undo_bars_checkpoints_only_while_it_is_held(lab, is_held):
+def test_a_wrong_guess_does_not_take_back_a_step_with_sem_undo(lab, is_held):
     """P4. A rollback that ended the real process would have the kernel take the step back."""
     job = Stale(lab, guessing_python(lab, f"""import ctypes, struct
 libc = ctypes.CDLL(None); number = libc.semget(0, 1, 0o600)
@@ -38,7 +38,25 @@ for step in [1, -1, 1][:{2 + is_held}]: assert libc.semop(number, struct.pack("H
 pause()
 word = open("header").read().strip()
 print(word, libc.semctl(number, 0, 12)), libc.semctl(number, 0, 0)""")).heal()
-    assert job.output == f"{NEW} {int(is_held)}\n" and (WAITED in job.stats["waits"]) == is_held
+    assert job.output == f"{NEW} {int(is_held)}\n"
+
+
+@pytest.mark.parametrize("ending", ["os._exit(0)", "os.execv('/bin/true', ['true'])", "os.kill(os.getpid(), 9)"],
+                         ids=["exit", "exec", "kill"])
+def test_a_parent_finds_the_adjustment_that_semctl_has_left_a_child(lab, ending):
+    """P1. The child's steps add up to zero, but SETVAL has cleared the first, so the kernel adds one when the child ends.
+    The child's memory makes that end slow."""
+    job = Stale(lab, guessing_python(lab, f"""number = libc.semget(0, 1, 0o600)
+def step(by): assert libc.semop(number, struct.pack("Hhh", 0, by, 0x1000), 1) == 0
+def child():
+    step(1), libc.semctl(number, 0, 16, 5), step(-1)
+    ballast = b"x" * (64 << 20)
+    pause()
+    print(is_fresh(), flush=True)
+    {ending}
+wait(fork(child))
+print(libc.semctl(number, 0, 12)), libc.semctl(number, 0, 0)""")).heal()
+    assert job.output == "True\n5\n"
 
 
 def test_locked_pages_are_still_locked_after_a_rollback(lab):

@@ -12,7 +12,7 @@ namespace ahead::run {
 void ExecPersistentState::start_afresh() {
   took_local_locks = has_interval_timers = leads_session = shows_cwd = false;
   needs_real_process = CloneObstacle::none;
-  std::ranges::fill(semaphore_sums, SemaphoreSum{});
+  undoes_semaphores = false;
   owned_terminal.reset();
   children = used_before = {};
   child_news_taken = 0;

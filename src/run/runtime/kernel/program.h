@@ -48,11 +48,6 @@ struct Interest {
   uint64_t reported;  // Pipe::changes, at the last edge
 };
 
-// Of a process's steps with SEM_UNDO on one semaphore: see syscalls/semaphores.h.
-struct SemaphoreSum {
-  int set, number, sum;
-};
-
 // What lasts through execve.
 struct ExecPersistentState {
   // What fork does not pass on.
@@ -60,12 +55,8 @@ struct ExecPersistentState {
   // After a call that may have changed something that the kernel keeps for the process, and that
   // checkpoint/kernel_state.h does not ask for.
   void note_untracked_state();
-  // `needs_real_process`, or what stands in a clone's way only for now.
   CloneObstacle kept_by_kernel() const {
-    for (const SemaphoreSum& one : semaphore_sums) {
-      if (one.sum != 0) return CloneObstacle::semaphore_to_undo;
-    }
-    return needs_real_process;
+    return undoes_semaphores ? CloneObstacle::semaphore_to_undo : needs_real_process;
   }
 
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
@@ -78,7 +69,7 @@ struct ExecPersistentState {
   bool leads_session = false;
   // The kernel keeps something for it that no clone would have.
   CloneObstacle needs_real_process{};
-  SemaphoreSum semaphore_sums[4] = {};
+  bool undoes_semaphores = false;            // see syscalls/semaphores.h
   std::optional<int> owned_terminal;         // see checkpoint/terminal_owner.h
   bool shows_cwd = false;                    // see vfs/cwd.h
   bool stops_itself = false;                 // see kernel/job_control.h

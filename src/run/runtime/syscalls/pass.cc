@@ -321,6 +321,7 @@ static long checkpoint_before_unlocking(auto is_closed) {
 }
 
 long await_saving_before_exit() {
+  if (program().undoes_semaphores) AHEAD_PASS(wait_until_committed("a semaphore"));
   AHEAD_PASS(await_turn_to_release());
   AHEAD_PASS(checkpoint_before_unlocking([](const Description&) { return true; }));
   if (!touches_outside() || program().borrows_memory) return 0;

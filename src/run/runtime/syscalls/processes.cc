@@ -329,16 +329,17 @@ void end_process(int status) {
   leave_claimed_files(true);
   release_all_robust_mutexes();
   // A wrong guess may bring it back, and outsiders would then still know it by this pid.
-  const bool may_store = !close_all_regions();
+  const bool kernel_acts = !close_all_regions() || program().undoes_semaphores;
   const bool stays = process().has_own_dependencies && process().speculative() &&
-                     !program().borrows_memory && !may_store;
+                     !program().borrows_memory && !kernel_acts;
   if (stays && touches_outside()) {
     sys(SYS_close_range, 0, kFirstHiddenFd - 1, 0);
     sys(SYS_close_range, kHiddenFdEnd, ~0u, 0);
   }
-  // The parent can be told at once, unless it may expect the kernel to have closed something, or
-  // other threads, or the kernel for a robust mutex, may yet store to a region.
-  if (!stays && (touches_outside() || may_store)) {
+  // The parent can be told at once, unless it may expect the kernel to have closed something or
+  // adjusted a semaphore, or other threads, or the kernel for a robust mutex, may yet store to a
+  // region.
+  if (!stays && (touches_outside() || kernel_acts)) {
     if (WIFEXITED(status)) return static_cast<void>(sys(SYS_exit_group, WEXITSTATUS(status)));
     process().raised |= bit_of(WTERMSIG(status));
     end_by_signal(WTERMSIG(status));

@@ -1,8 +1,9 @@
 // System V semaphores are the kernel's, so each call on one waits for the process's guesses.
 //
-// With SEM_UNDO the kernel also keeps a sum for the process, which it takes back when the real
-// process ends, as it would at a rollback. So a process goes without checkpoints while any such sum
-// is not zero: for fakeroot, from taking its lock to giving it back.
+// With SEM_UNDO the kernel also keeps an adjustment for the process, which it applies when the real
+// process ends. No call reads that back, and anybody's semctl can clear it, so steps that add up to
+// zero may still leave one. A process that has made such a step therefore keeps its real process:
+// it takes no more checkpoints, and its parent hears of its exit only from the kernel.
 #pragma once
 
 #include "run/runtime/kernel/waiting.h"
