@@ -95,8 +95,8 @@ three entries below are the place to start.
 | [mount-moves-and-fences](mount-moves-and-fences.md) | What does the kernel answer without asking, and whom does a lost lock stop? |
 | [mount-speed](mount-speed.md) | How can the plain mount stop asking, yet be never stale and stall no writer? |
 | [cache-start](cache-start.md) | How does a daemon start before it has checked its cache? |
+| [kept-attributes](kept-attributes.md) | May the kernel keep attributes? We let it, and why we took that out again |
 | [leases-without-cliffs](leases-without-cliffs.md) | How are trees beyond the table, wide directories and hard links leased? |
-| [kept-attributes](kept-attributes.md) | Which attributes may the kernel keep, with no promise resting on its timers? |
 | [mount-threads](mount-threads.md) | How can the calls that wait be bounded, when they wait for each other? |
 | [mount-dots](mount-dots.md) | Who checks `.` and `..`, and why not the kernel? |
 | [mount-kernel-answers](mount-kernel-answers.md) | Which stale answers does NFS give too, and who frees the kernel's lock for moves? |

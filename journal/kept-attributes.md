@@ -5,7 +5,7 @@ A warm `stat` took four times as long as on that example with its cache off.
 
 **Why a lifetime alone is wrong.** The kernel's timer starts when the caller wakes, and stands still in a suspension. So no promise may rest on it. An experiment that let the kernel keep names and attributes for part of a lease was 20 times faster on `find`, and could be stale.
 
-**What we built** rests on no timer ([`kept_attributes.h`](../src/client/fuse/inode/kept_attributes.h)). Names are still never kept.
+**What we built** rested on no timer (commit 1209117d). Names were still never kept. Its first two rows [have been taken out again](#why-the-loans-are-gone).
 
 | Change | Why it is exact |
 |---|---|
@@ -20,15 +20,28 @@ A warm `stat` took four times as long as on that example with its cache off.
 - The daemon learnt who was reading from the GETATTR before each read, and used that to [keep zeros from a log's followers](followers-zeros.md). It now waits for unseen readers when such a file first grows.
 - Before Linux 5.16 nothing is lent.
 
-**What is left.** Each lasts at most 20 ms.
+**What was left.** Each lasted at most 20 ms.
 
 - A killed daemon's pages can still be read. That breaks no promise: they are as of the open or later, and a locked file gets no loan.
-- A 32-bit program without large files that inherits a busy descriptor can be shown its 64-bit inode number, and so gets `EOVERFLOW`. That breaks P200, and is the known issue kept1.
+- A 32-bit program without large files that inherits a busy descriptor can be shown its 64-bit inode number, and so gets `EOVERFLOW`. That breaks P200, and was the known issue kept1.
   At first the program's own reads had that effect too, so a file that it opens now gets no loan. To lend nothing whose number does not fit would cure the rest, and end the gain in every volume but the first.
-- The first `stat` of a file that was bind-mounted from an ordinary descriptor can use a loan. That breaks P38, and is part of kept2. The rest of that is older: the daemon answers for any open file as for `fstat` unless a LOOKUP has confirmed it.
+- The first `stat` of a file that was bind-mounted from an ordinary descriptor can use a loan. That breaks P38, and was part of kept2. The rest of that is older: the daemon answers for any open file as for `fstat` unless a LOOKUP has confirmed it.
   A cure must confirm such a GETATTR, and lend nothing to the readers of a file that may have been bound.
 
-## Figures
+## Why the loans are gone
+
+We had argued that every path ends in a LOOKUP, and listed the files that can be reached without one. The list cannot be kept.
+
+| Loan | The path that needs no request | Could it be mended? |
+|---|---|---|
+| To readers | Every open file has one, in `/proc/PID/fd` | Only by lending under a lease, and that rests on the kernel's timer |
+| To a `stat` | A bind mount that was made from an ordinary descriptor, and `open_by_handle_at` with `O_PATH` | The first, by leaving out whatever has been opened. The daemon never hears of the second |
+
+We also looked for attributes that are valid for `read` and not for `stat`. A read asks only for the size, and Linux can mark the access time alone as invalid. But `stat -c %s` asks only for the size too.
+So nothing is lent, and a warm `read` costs a request again, as in 989d9ddd. The older half of kept2 is cured apart: the GETATTR of an open file is confirmed unless the daemon sees that the call is by descriptor.
+Where it may not look at the caller and has no lease, an `fstat` therefore takes a round trip.
+
+## Figures, with the loans
 
 `bench/main.py --servers 1 mount-calls`, at 60 ms: medians of three turns with the last release, and then with this one. They are from four cores of a machine whose load was about 250. No quiet machine has been measured.
 

@@ -130,7 +130,6 @@ void Index::put_inode(const Inode& inode) {
     return link_root(inode.ino);
   }
   Node& added = add_node(inode, old ? old->below.load() : 0);
-  if (old && hear_) hear_(inode.ino);
   if (!inode.is_folder()) return link_root(inode.ino);
   if (inode.size == 0) {
     put_listing(inode.ino, inode.content_version, {});
@@ -141,7 +140,6 @@ void Index::put_inode(const Inode& inode) {
 
 void Index::forget_inode(Ino ino) {
   if (Node* found = node(ino)) found->wrong = true;
-  if (hear_) hear_(ino);
 }
 
 void Index::forget_hidden_content() {

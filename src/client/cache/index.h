@@ -33,9 +33,6 @@ class Index {
   uint64_t bytes() const { return end_ - start(); }
   uint64_t inode_count() const { return inode_count_; }
 
-  // `hear` is told of each inode that has just been replaced or forgotten.
-  void hear_of_inodes(std::function<void(Ino)> hear) { hear_ = std::move(hear); }
-
   void put_inode(const Inode& inode);
   void forget_inode(Ino ino);
   // Of the files that the user was not allowed to read, and may be now.
@@ -135,7 +132,6 @@ class Index {
   uint64_t compact_at_ = 0;
   uint64_t inode_count_ = 0;
   std::map<Ino, std::pair<SignedHandle, Ino>> kept_handles_;
-  std::function<void(Ino)> hear_;
 };
 
 void Index::for_each_name(Ino folder, auto visit) const {

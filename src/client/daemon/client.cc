@@ -216,13 +216,6 @@ class Daemon final : public Client {
       done(true);
     });
   }
-  void hear_of_inodes(std::function<void(Ino)> hear) override {
-    call<bool>([&](auto done) {
-      cache_->index().hear_of_inodes(hear);
-      jobs_.hear_of_starts(hear ? std::bind_front(hear, Ino::none) : std::function<void()>());
-      done(true);
-    });
-  }
   void follow(Ino folder) override {
     asio::post(io_, [this, folder] {
       if (!engine_.stopped()) engine_.router().link(volume_of(folder)).watch({folder});

@@ -113,9 +113,6 @@ class Client {
   virtual void correct_names_by(CorrectNames correct) = 0;
   // As hear_of_names(), of the times when such news may have been lost.
   virtual void hear_of_gaps(std::function<void()> hear) = 0;
-  // Likewise, of each inode that the cache has just replaced or forgotten, before anybody else is
-  // told. It gets Ino::none as a job starts, and so inherits files.
-  virtual void hear_of_inodes(std::function<void(Ino)> hear) = 0;
   // Has the servers send the changes in a folder whose names they have not told. It does not wait.
   virtual void follow(Ino folder) = 0;
   // As hear_of_names(), of all that a watcher could want to know.

@@ -268,7 +268,6 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .private_tmp = private_tmp_,
                           .shares_java_counters = shares_java_counters_});
     share_undo();
-    if (hear_of_start_) hear_of_start_();
     send(*job, InoRange{numbers->first + 1, numbers->count - 1});
     const auto pass_on = [this, job](const ToJob& warning) { send(*job, warning); };
     if (job->socket) engine_.warnings().begin(*job->stream, job->hello, pass_on);

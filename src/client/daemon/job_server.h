@@ -74,7 +74,6 @@ class JobServer {
   LossyFiles& lossy_files() { return lossy_files_; }
   Claims& claims() { return claims_; }
   MappedFiles& mapped_files() { return mapped_files_; }
-  void hear_of_starts(std::function<void()> hear) { hear_of_start_ = std::move(hear); }
   void correct_names_by(CorrectNames correct) { correct_names_ = std::move(correct); }
   uint64_t running() const { return running_; }  // for any thread
 
@@ -224,7 +223,6 @@ class JobServer {
   LossyFiles lossy_files_;
   MappedFiles mapped_files_;
   CorrectNames correct_names_;
-  std::function<void()> hear_of_start_;
   uint64_t last_serial_ = 0;
   std::set<JobPtr> barred_jobs_;  // with unsent batches, or ended with their streams still open
   std::set<StreamId> cut_off_;

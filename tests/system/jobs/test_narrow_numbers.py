@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 from harness import PROGRAMS, ahead
-from harness.lab import KERNEL
 
 
 @pytest.fixture
@@ -49,8 +48,6 @@ def test_the_number_fits_straight_after_a_read(examiner):
     client.plain(f"{examine} project/file")
 
 
-@pytest.mark.skipif(KERNEL < (5, 16), reason="the kernel keeps no attributes there")
-@pytest.mark.known_bug("kept1", race=True)
 def test_the_number_fits_for_an_inherited_file_that_has_just_been_read(examiner):
     client, examine = examiner
     client.plain(f"{{ read -r _; {examine}; }} <project/file")

@@ -157,17 +157,6 @@ bool can_use_pages(const std::string& thread, dev_t device, Ino file) {
   return can_map(thread, device, file) || maps(thread, device, file);
 }
 
-std::vector<pid_t> threads_holding(dev_t device, Ino file) {
-  std::vector<pid_t> threads;
-  for (const pid_t process : all_processes()) {
-    const std::string path = concat("/proc/", process);
-    if (process == ::getpid() || !can_map(path, device, file)) continue;
-    for (const std::string& thread : paths_in(path + "/task"))
-      threads.push_back(std::stoi(thread.substr(thread.rfind('/') + 1)));
-  }
-  return threads;
-}
-
 bool ListenerSearch::is_listener(const std::string& thread) {
   std::ostringstream mark;
   mark << " sdev:" << std::hex << kernel_number_of(device_) << " ";

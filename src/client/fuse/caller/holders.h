@@ -1,5 +1,5 @@
-// Finds, in /proc, the processes that hold something of the mount's which the kernel serves with no
-// request to the daemon. A shared host kills those of a revoked user: see revoked_users.h.
+// Finds, in /proc, the processes of a shared host that hold something of the mount's which the
+// kernel serves with no request to the daemon, and kills them: see revoked_users.h.
 #pragma once
 
 #include <sys/types.h>
@@ -8,7 +8,6 @@
 #include <map>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "fs/inode.h"
 
@@ -23,9 +22,6 @@ void kill_holders(uid_t uid, const Holds& holds, const std::string& reason);
 
 // Whether it has the file mapped, or open for reading.
 bool can_use_pages(const std::string& thread, dev_t device, Ino file);
-
-// All threads of the other processes that have the file open for reading, as far as can be seen.
-std::vector<pid_t> threads_holding(dev_t device, Ino file);
 
 // Finds what delivers other processes' doings: an inotify or fanotify watch on that device, a FIFO
 // there, and a Unix socket that is bound or connected to a name there. A descriptor can also hide

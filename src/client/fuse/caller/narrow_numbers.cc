@@ -21,11 +21,6 @@ uint64_t NarrowNumbers::of(Ino ino) {
   }
 }
 
-bool NarrowNumbers::has_given_any() {
-  const MutexLock lock(mutex_);
-  return !runs_.empty();
-}
-
 void fit_to_32_bits(struct statvfs& space) {
   for (; space.f_blocks > UINT32_MAX; space.f_bsize = space.f_frsize *= 2) {
     for (auto* count :

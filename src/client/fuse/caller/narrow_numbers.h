@@ -17,7 +17,6 @@ class NarrowNumbers {
  public:
   // The Ino itself if that fits, or if millions of runs have been given out.
   uint64_t of(Ino ino);
-  bool has_given_any();
 
  private:
   Mutex mutex_;

@@ -9,7 +9,6 @@
 #include <unordered_set>
 #include <vector>
 
-#include "base/clock.h"
 #include "base/mutex.h"
 #include "client/fuse/pages/kernel_pages.h"
 
@@ -32,9 +31,6 @@ class KernelFile : public KernelPages {
   bool has_unsaved();
 
   const Ino ino;
-  const Clock::time_point opened_at = Clock::now();
-  // It has been locked, or opened by a job: see KeptAttributes.
-  std::atomic<bool> must_see_each_read = false;
   std::atomic<Version> mode_told_at = UINT64_MAX;  // an access version: see kernel_checks.h
   std::atomic<bool> awaits_name = false;  // O_TMPFILE has made it, and it has not been linked
 

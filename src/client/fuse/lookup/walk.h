@@ -31,6 +31,12 @@ class Walk {
   void resume(const Place& looked_up);
   const std::optional<SystemCall>& call() const { return call_; }
   bool on_descriptor() const { return call_ && call_->on_descriptor; }
+  // So it may be if the call cannot be seen.
+  bool may_be_by_path() const { return !call_ || (!call_->paths.empty() && !on_descriptor()); }
+  // A stat has its answer. The thread's next call may look the same, and yet send no look-up.
+  void note_shown() {
+    if (call_ && call_->shows_attributes && call_->only_looks()) answer_ = Answer::none;
+  }
 
   // What the latest look-up found, or else the folder in which it looked.
   Ino reached() const { return found_.ino != Ino::none ? found_.ino : folder_; }

@@ -117,15 +117,9 @@ Status show_attributes(Request& request, MountState& user, const Inode& inode,
   Result<struct stat> status = status_as(request, user, inode);
   AHEAD_TRY(status);
   const bool is_kept = fit_to_reply(request, *status, !file);
-  double timeout = 0;
-  if (open && !tell_of_growth(user, *open, status->st_size) && is_kept) {
+  if (open && !tell_of_growth(user, *open, status->st_size) && is_kept)
     open->note_size_known(status->st_size, changes);
-    // A 32-bit program that shares the descriptor would get the true inode number from fstat.
-    if (file && !alias_of(request.node) && !request.is_self_access() &&
-        !user.narrow_numbers.has_given_any())
-      timeout = user.kept_attributes.lend_to_reader(inode, *open, request.thread);
-  }
-  request.reply(fuse_reply_attr, &*status, timeout);
+  request.reply(fuse_reply_attr, &*status, 0.0);
   return {};
 }
 
@@ -141,10 +135,9 @@ Status get_own_attributes(Request& request, Ino ino, fuse_file_info* file) {
     return Error{EIO};
   if (!file) mount.handles.drain(ino);
   if (mount.kernel_files.find(ino)) AHEAD_TRY(catch_up_with_other_users(mount, ino));
-  const Result<Inode> inode = inode_to_show(request, ino);
+  const Result<Inode> inode = inode_to_show(request, ino, file != nullptr);
   AHEAD_TRY(inode);
-  if (!inode->is_folder() && !mount.kernel_files.find(ino) && !request.walk().has_reached(ino))
-    mount.kept_attributes.note_shortcut(ino);
+  if (!file && !inode->is_folder() && !request.is_self_access()) request.walk().note_shown();
   return show_attributes(request, mount, *inode, file);
 }
 
@@ -313,18 +306,24 @@ Status report_space(Request& request, fuse_ino_t node) {
 
 }  // namespace
 
-// What is open was confirmed by its open, which is all that close-to-open consistency asks. A path
-// to a file ends with a look-up, which has confirmed it; one to a folder need not, as with ".".
-Result<Inode> inode_to_show(Request& request, Ino ino) {
-  if (const auto open = request.mount.handles.open_inode(ino)) {
-    const Result<Inode> inode = request.mount.share.inode(ino);
-    AHEAD_TRY(inode);
-    if (!inode->is_folder() || request.walk().on_descriptor()) {
-      AHEAD_TRY(open->keep_fresh());
-      return request.mount.share.inode(ino);
-    }
+// What is open was confirmed by its open, which is all that close-to-open consistency asks of a
+// call by descriptor. A path need not end with a look-up that confirms it: "." has none, nor has a
+// bind mount of one file, or a link in /proc/PID/fd.
+Result<Inode> inode_to_show(Request& request, Ino ino, bool names_handle) {
+  const auto open = request.mount.handles.open_inode(ino);
+  if (!open) return request.walk().confirmed(ino);
+  const Result<Inode> inode = request.mount.share.inode(ino);
+  AHEAD_TRY(inode);
+  if (inode->is_folder() && !request.walk().on_descriptor()) return request.walk().confirmed(ino);
+  if (!inode->is_folder() && !names_handle && !request.is_self_access() &&
+      !MountTraits::is_exported && request.walk().may_be_by_path()) {
+    // A file that no name leads to any more stays readable for those who have it open.
+    const Result<Inode> confirmed = request.walk().confirmed(ino);
+    if (!confirmed && (confirmed.error().code != ESTALE || request.walk().may_be_last()))
+      return confirmed;
   }
-  return request.walk().confirmed(ino);
+  AHEAD_TRY(open->keep_fresh());
+  return request.mount.share.inode(ino);
 }
 
 Result<struct stat> status_of(Request& request, const Inode& inode) {

@@ -69,12 +69,6 @@ Status show_others_latest(MountState& mount, pid_t taker, Ino locked, bool is_ma
   return {};
 }
 
-// A holder that has lost its lock must get EIO, even for cached pages.
-void see_each_read(MountState& mount, OpenInode& inode) {
-  inode.kernel->must_see_each_read = true;
-  mount.kept_attributes.take_back(inode.ino());
-}
-
 Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   OpenInode& inode = *handle.inode;
   MountState& mount = request.mount;
@@ -85,7 +79,6 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   const Guards guards =
       takes ? mount.share.client().held_locks().guards_of(request.thread, lock.ino) : Guards{};
 
-  see_each_read(mount, inode);
   const OpenInode::LockTurn turn(inode, owner, handle.id);
   // An owner's first lock can be taken back. What else a dead one has asked for ends with its
   // close.
@@ -187,7 +180,6 @@ Status take_over(Request& request, Handle& handle, const JobsLocks& from, uint64
                       .offset = from.stream,
                       .length = from.owner,
                       .owner = heir};
-  see_each_read(request.mount, inode);
   const OpenInode::LockTurn turn(inode, {heir, lock.has(Mutation::kFlock)}, handle.id);
   AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));
   const Status taken = inode.lock(turn, lock, handle.id, {});

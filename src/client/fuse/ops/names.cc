@@ -172,7 +172,6 @@ void forget(fuse_req_t request, fuse_ino_t number, uint64_t times) {
   if (SyncBarriers::is_barrier(number)) return fuse_reply_none(request);
   if (const Node node = node_at(number); node.alias == 0) {
     mount.kernel_files.forget(node.ino, times);
-    mount.kept_attributes.forget(node.ino);
     for (MountState* user : mount.all_users()) user->dentries.forgot(node.ino, times);
   }
   fuse_reply_none(request);
@@ -349,17 +348,6 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
   return {};
 }
 
-// It saves `stat` its GETATTR.
-double timeout_of_attributes(Request& request, const Inode& file) {
-  KeptAttributes& kept = request.mount.kept_attributes;
-  kept.take_back_if_older(file);
-  if (request.is_self_access()) return 0;
-  const Walk& walk = request.walk();
-  if (!walk.call() || !walk.call()->keeps_nothing) return kept.note_shortcut(file.ino), 0;
-  const bool is_stat = walk.call()->shows_attributes && walk.has_confirmed(file.ino);
-  return is_stat ? kept.lend_to_stat(file, request.thread) : 0;
-}
-
 // What is found in a snapshot's folder belongs to that snapshot, whatever the cache has of it.
 Result<uint32_t> snapshot_id_for(Request& request, fuse_ino_t folder, const Inode& found) {
   if (!is_frozen(found.ino)) return 0u;
@@ -385,11 +373,9 @@ Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const cha
   AHEAD_TRY(snapshot_id);
   const fuse_ino_t number = number_of(*node, *snapshot_id);
   withhold_growth(request.mount, number, *status);
-  const bool is_own_file = !inode.is_folder() && !node->alias;
-  if (is_own_file) request.mount.kernel_files.note_known(inode.ino);
+  if (!inode.is_folder() && !node->alias) request.mount.kernel_files.note_known(inode.ino);
   if (inode.is_file()) spare_running_program(request, number);
-  const double timeout = is_own_file ? timeout_of_attributes(request, inode) : 0;
-  return fuse_entry_param{.ino = number, .attr = *status, .attr_timeout = timeout};
+  return fuse_entry_param{.ino = number, .attr = *status};
 }
 
 Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,

@@ -147,14 +147,6 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
     request.mount.share.client().held_locks().note_open(inode.ino, request.thread);
   }
   KernelFile& kernel = *handle->inode->kernel;
-  if (!request.is_self_access() && request.mount.share.client().has_jobs() &&
-      is_jobs_runtime(request.thread))
-    kernel.must_see_each_read = true;
-  // With kept attributes, the kernel would answer its fstat by itself, with the true number.
-  if (uint64_t(inode.ino) > INT32_MAX && !request.is_self_access() &&
-      request.is_from_32_bit_program())
-    kernel.must_see_each_read = true;
-  request.mount.kept_attributes.take_back(inode.ino);
   kernel.note_open(inode);
   handle->inode->note_size_given(inode.size);
   file.fh = static_cast<uint64_t>(handle->id);

@@ -49,7 +49,7 @@ void withhold_growth(MountState& mount, fuse_ino_t number, struct stat& status);
 // If a running program's file has changed, and the request only looks at it, has the kernel keep
 // none of the reply's attributes, for which it would drop the program's pages. True if it has.
 bool spare_running_program(Request& request, fuse_ino_t node);
-// The kernel may not keep the name, and keeps the attributes only as KeptAttributes allows.
+// The kernel may keep neither the name nor the attributes.
 Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
                                   const Inode& inode);
 
@@ -80,7 +80,7 @@ struct flock range_of(const HeldLock& lock);
 // server/sequencer/lock_turns.h.
 Status warn_of_last_close(Request& request, Handle& handle);
 // As stat would show it.
-Result<Inode> inode_to_show(Request& request, Ino ino);
+Result<Inode> inode_to_show(Request& request, Ino ino, bool names_handle = false);
 // As access(2) does.
 Status judge_access(MountState& mount, const Inode& inode, int wanted);
 // Fails with EACCES only once that is confirmed. Success may rest on an open guess.

@@ -19,27 +19,10 @@ void Followers::note_padding(uint64_t from) {
   if (paddings_.size() > kMost) paddings_.erase(std::prev(paddings_.end()));  // it keeps shrinking
 }
 
-bool Followers::allow_unseen_readers(std::function<std::vector<pid_t>()> find_them) {
-  const MutexLock lock(mutex_);
-  if (!has_grown_) find_unseen_ = std::move(find_them);
-  return !has_grown_;
-}
-
-void Followers::note_unseen_readers() {
-  const std::lock_guard finding(finding_);
-  MutexLock lock(mutex_);
-  has_grown_ = true;
-  const auto find_them = std::exchange(find_unseen_, nullptr);
-  lock.unlock();
-  if (!find_them) return;
-  for (const pid_t thread : find_them()) threads_.note(thread);
-}
-
 void Followers::await(uint64_t size, fuse_session* session) {
   MutexLock lock(mutex_);
   if (paddings_.empty() || *paddings_.begin() >= size) return;
   lock.unlock();
-  note_unseen_readers();
   // One that has read the file once and now computes must not hold up every later append.
   threads_.forget_if([session](pid_t thread) {
     bool is_back = false;

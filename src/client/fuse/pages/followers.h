@@ -7,7 +7,6 @@
 #pragma once
 
 #include <set>
-#include <vector>
 
 #include "base/mutex.h"
 #include "client/fuse/caller/noted_threads.h"
@@ -21,23 +20,15 @@ class Followers {
  public:
   // Before the answer to the GETATTR with which each read begins, or to a READ.
   void note_reader(pid_t thread) { threads_.note(thread); }
-  // Other threads may read with no GETATTR, and `find_them` lists all that can. It is slow, so this
-  // gives false once it has had to be called.
-  bool allow_unseen_readers(std::function<std::vector<pid_t>()> find_them);
   // A reader may hold, or is about to be given, a page that is padded from that offset on.
   void note_padding(uint64_t from);
   // Once the kernel has no such page below that size, and before it may hear of the size.
   void await(uint64_t size, fuse_session* session);
 
  private:
-  void note_unseen_readers();
-
   NotedThreads threads_;
-  std::mutex finding_;  // before mutex_
   Mutex mutex_;
   std::set<uint64_t> paddings_ AHEAD_GUARDED_BY(mutex_);
-  std::function<std::vector<pid_t>()> find_unseen_ AHEAD_GUARDED_BY(mutex_);
-  bool has_grown_ AHEAD_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace ahead::client::mount

@@ -1,7 +1,5 @@
 #include "client/fuse/pages/kernel_pages.h"
 
-#include "client/fuse/caller/holders.h"
-
 namespace ahead::client::mount {
 
 void KernelPages::note_open(const Inode& file) {
@@ -34,12 +32,6 @@ void KernelPages::grow_to(uint64_t size, fuse_session* session,
     if (!is_taken || *is_taken) break;
   }
   followers_.note_padding(size);  // the kernel has zeroed any later bytes that a page had
-}
-
-bool KernelPages::allow_unseen_reads(const Inode& file, dev_t device) {
-  return !may_pages_lack(file.content_version) && !is_growth(file.size) &&
-         followers_.allow_unseen_readers(
-             [device, ino = file.ino] { return threads_holding(device, ino); });
 }
 
 void KernelPages::note_fill(pid_t thread, std::optional<uint64_t> end, bool is_own_node) {

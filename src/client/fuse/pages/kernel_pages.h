@@ -54,9 +54,6 @@ class KernelPages {
 
   // Reads through the page cache.
   void note_reader(pid_t thread) { followers_.note_reader(thread); }
-  // Whether reads may go on with no request, as of those attributes. They may not once the file has
-  // grown. Otherwise its first growth waits for every thread that has it open on that device.
-  bool allow_unseen_reads(const Inode& file, dev_t device);
   std::shared_ptr<void> note_busy_page() { return lookers_.note_busy_page(); }
   // Before the answer to a READ that fills pages. `end` is the file's, if the READ has met that.
   void note_fill(pid_t thread, std::optional<uint64_t> end, bool is_own_node);

@@ -26,8 +26,7 @@ void negotiate(void*, fuse_conn_info* connection) {
   SelfAccess::can_skip_flush = connection->proto_minor >= 35;
   // With ATOMIC_O_TRUNC, the kernel would let others write and store to a file during such an open,
   // and then drop their pages.
-  // With AUTO_INVAL_DATA, each read first compares the file's time with that of its cached pages,
-  // but see KeptAttributes.
+  // With AUTO_INVAL_DATA, each read first compares the file's time with that of its cached pages.
   connection->want =
       connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
                              FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_IOCTL_DIR);
@@ -230,7 +229,6 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   mount->state_.sync_barriers.probe();
   mount->replay_->hold_up_syncfs(mount->state_.sync_barriers);
   mount->state_.watchers.begin();
-  if (!host) mount->state_.kept_attributes.begin(session, mount->state_.self_access.device());
   mount->refresher_ = refresh_idle_readers(mount->state_);
   return mount;
 }

@@ -13,7 +13,6 @@
 #include "base/mutex.h"
 #include "client/fuse/caller/narrow_numbers.h"
 #include "client/fuse/inode/handles.h"
-#include "client/fuse/inode/kept_attributes.h"
 #include "client/fuse/inode/open_names.h"
 #include "client/fuse/inotify/mirrors.h"
 #include "client/fuse/inotify/watchers.h"
@@ -83,7 +82,6 @@ struct MountState {
   DentryTracker dentries{share, self_access};
   Walks walks{share, dentries, self_access};
   OpenNames open_names{share, self_access, dentries, kernel_files};
-  KeptAttributes kept_attributes{share, kernel_files};
   AdvisoryLocks advisory_locks;
   PageKeeper page_keeper{share.client(), advisory_locks, self_access, sync_barriers,
                          *common->untold_losses};

@@ -1,13 +1,11 @@
-"""The kernel keeps a file's attributes for a moment, and no `stat` or `read` is the staler for it."""
+"""No `stat` by a path is stale, whatever else uses the file meanwhile, and no `read` misses this machine's writes."""
 import subprocess
 
 import pytest
 from harness import PYTHON, local
-from harness.lab import KERNEL
 from harness.own_disks import needs_root
 
-# Two threads use the file without a pause, so that the kernel always has its attributes. Each line of input is answered by
-# what the main thread finds then.
+# Two threads use the file without a pause. Each line of input is answered by what the main thread finds then.
 BUSY = """{python} -uc 'import os, sys, threading
 {prepare}
 def keep_using():
@@ -52,17 +50,6 @@ def test_a_busy_reader_sees_this_machines_overwrite_at_once(lab, writer):
         assert read() == number
 
 
-@pytest.mark.skipif(KERNEL < (5, 16), reason="the kernel keeps no attributes there")
-def test_a_busy_reader_needs_no_request_for_each_read(lab):
-    office = lab.client("office")
-    office.plain("printf 00 >file")
-    sleeps = office.plain(f"""{PYTHON} -c 'import os, resource
-file, before = os.open("file", 0), resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
-for _ in range(50000): os.pread(file, 2, 0)
-print(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw - before)'""").output
-    assert int(sleeps) < 5000
-
-
 def test_threads_that_share_a_descriptor_read_no_padding_as_a_colleague_appends(lab):
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("printf x >log")
@@ -75,7 +62,6 @@ def test_threads_that_share_a_descriptor_read_no_padding_as_a_colleague_appends(
 
 @needs_root
 @pytest.mark.lab(leases=False)
-@pytest.mark.known_bug("kept2", race=True, controls=["closed"])
 @pytest.mark.parametrize("state", ["closed", "open"])
 def test_a_stat_of_a_bind_mounted_file_shows_a_colleagues_saved_write(lab, state):
     office, centre = lab.client("office", "200ms"), lab.client("centre")
@@ -85,3 +71,22 @@ def test_a_stat_of_a_bind_mounted_file_shows_a_colleagues_saved_write(lab, state
     size = local(f"""touch {alias}; unshare -m sh -ec 'mount --bind {office.mount}/file {alias}; exec 3<{source}
         printf x >>{centre.mount}/file; stat -c %s {alias}'""").output
     assert size == "1\n"
+
+
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("use", ["os.pread(file, 1, 0)", 'os.stat("file")'])
+def test_a_stat_of_a_descriptors_link_shows_a_colleagues_saved_write(lab, use):
+    office, centre = lab.client("office", "40ms"), lab.client("centre")
+    centre.plain("printf x >file")
+    size = busy(office, 'file = os.open("file", 0)', use, 'os.stat(f"/proc/self/fd/{file}").st_size')
+    for count in range(2, 12):
+        with open(centre.mount / "file", "ab") as file:
+            file.write(b"x")
+        assert size() == str(count)
+
+
+@pytest.mark.parametrize("change", ["rm cells/file", "rm -r cells"])
+def test_a_descriptors_link_still_leads_to_a_file_that_a_colleague_has_removed(lab, change):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("mkdir cells; echo text >cells/file")
+    assert office.plain(f"exec 3<cells/file; (cd {centre.mount}; {change}); stat -L -c '%s %h' /proc/self/fd/3").output == "5 0\n"
