@@ -22,8 +22,13 @@ with no server and no lock. The file lies one level down, where a watch on the r
 
 **What it gives up.** A mount counts as busy from a guessed `open` until the last `close` is confirmed. So root can get `EBUSY` for an `open` that is later rolled back, or for a round trip after a colleague
 has seen what followed the `close`. That is a refusal which changes nothing, and `umount` gives it for any running job. Whoever hears of the `close` from the job itself finds the mount idle.
-Between a new daemon's mount and the job's rejoining it, a remount succeeds, as it does under the dead files of plain programs.
-So does one while the daemon has been stopped since before the job's first such `open`: that waits for half a second, and then runs ahead.
+
+**Two gaps, each of which gave a `write` `EROFS`.**
+
+- The first `open` waited only half a second for a paused daemon, and then ran ahead with the mount idle. It now waits until the real file is open, as a plain program's `open` would. It can still be killed.
+- Between a new daemon's mount and the job's rejoining it, a remount succeeds. Nothing can refuse it: only an open file does, none can be opened before `fusermount3` has attached the mount, and a remount sends the daemon no request.
+  But that is another mount than the one on which the file was opened, and on Linux a descriptor answers to its own. So the job's writes go on, and its next `open` gets `EROFS`.
+  A write that needs the kernel, as to a locked or mapped file, can only go through the new mount. It gets `ENOTCONN`, which is what every plain program's does after a restart.
 
 **Wrong guesses of ours.** At first the writer opened the real file itself. A paused daemon then stopped a job that could have run ahead, and only `SIGKILL` ends a wait for FUSE.
 With one name for all jobs, a killed job did not end either, since its look-up waited uninterruptibly for another job's. And we forgot a file that is handed to a plain program,

@@ -23,7 +23,6 @@ MountWriters::Entry& MountWriters::join(ShareMount::Id mount, Process& actor, Pr
 
 void MountWriters::ask_for_real_file(Entry& entry) {
   entry.real_file = RealFile::wanted;
-  entry.wanted_since = read_clock();
   is_any_wanted = job().wakeups.supervisor = true;
 }
 

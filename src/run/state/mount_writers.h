@@ -24,7 +24,6 @@ class MountWriters {
     // Null if no process has a file open for writing there, or might again after a rollback.
     Description* writers;
     RealFile real_file;
-    Time wanted_since;
   };
 
   Entry& operator[](ShareMount::Id mount) { return entries_[static_cast<size_t>(mount)]; }

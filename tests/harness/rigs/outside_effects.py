@@ -21,7 +21,8 @@ def run_ahead_of_cut_link(lab, script, redirection="", before=":", small_disk=No
     office = lab.client("office")
     office.run(MAKE)
     sums = office.run(f"ls -la . dir >/dev/null; {SUMS}").output
-    (lab.scratch / "script").write_text(f"echo ready >&3; read; [ -d dir ]; {script}")
+    first_writer = "exec 8>>dir/small; " if pauses_daemon else ""  # whose open needs the daemon
+    (lab.scratch / "script").write_text(f"{first_writer}echo ready >&3; read; [ -d dir ]; {script}")
     (lab.scratch / "small").mkdir()
     launcher = []
     if small_disk:

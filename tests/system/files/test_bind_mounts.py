@@ -1,9 +1,13 @@
 """The share is the same under any name."""
+import os
+import signal
 import subprocess
+import time
 
 import pytest
 from harness import BIN, PYTHON, local
 from harness.rigs.file import RUN, in_own_mounts, script_file
+from harness.stale import await_rest, supervisor_of
 
 pytestmark = pytest.mark.skipif(subprocess.run(["unshare", "-m", "true"], stderr=subprocess.DEVNULL).returncode != 0,
                                 reason="bind mounts need root")
@@ -201,6 +205,35 @@ def test_a_new_daemons_mount_is_busy_for_a_file_that_a_job_had_open_before(lab):
     job.tell()
     job.finish()
     assert local(f"{remount(client.mount)}; cat {client.mount}/file").output == "idle\ntext\n"
+
+
+def test_a_file_of_the_former_mount_stays_writable_if_the_new_one_is_made_read_only_before_the_job_rejoins(lab):
+    client = lab.client("client", "4ms")
+    job = client.start("""exec 3>file; echo open; read x; cat file; echo text >&3
+        ! (echo text >other) 2>&1""", stdin=subprocess.PIPE)
+    assert job.read_line() == "open\n"
+    os.kill(supervisor := supervisor_of(job), signal.SIGSTOP)
+    client.daemon("stop")
+    client.daemon("start")
+    local(f"mount -i -o remount,bind,ro {client.mount}")
+    os.kill(supervisor, signal.SIGCONT)
+    await_rest(job)
+    job.tell()
+    assert "other: Read-only file system" in job.finish().output
+    assert (client.mount / "file").read_text() == "text\n"
+
+
+def test_an_open_for_writing_waits_for_a_paused_daemon_and_so_meets_a_remount(lab):
+    client = lab.client("client", "4ms")
+    client.plain(":>file")
+    job = client.start("""cat file; echo ready; read x
+        if { exec 3>>file; } 2>/dev/null; then read x; cat file; echo text >&3; else echo refused; fi""", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    client.daemon("pause"), job.tell(), await_rest(job)
+    time.sleep(1)  # it used to give up waiting after half a second
+    local(f"mount -i -c -o remount,bind,ro {client.mount}")
+    job.tell(), client.daemon("resume")
+    assert job.finish().output.endswith("refused\n")
 
 
 def test_a_watch_hears_nothing_of_how_a_job_keeps_its_mount_busy(lab):

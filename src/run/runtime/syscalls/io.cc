@@ -48,7 +48,8 @@ long transfer_in_kernel(SyscallArgs call) {
   if (own_pipe(fd)) return make_pipe_real(fd) ?: kRestart;
   if (call.number == SYS_pwritev2) {
     if (!descriptor(fd).may_write()) return -EBADF;
-    if (descriptor(fd).kind == Kind::share && is_read_only(descriptor(fd).mount)) return -EROFS;
+    if (descriptor(fd).kind == Kind::share && refuses_open_writers(descriptor(fd).mount))
+      return -EROFS;
     if (appends_unknown_to_kernel(fd) && !(call.arguments[5] & kNoAppend))
       call.arguments[5] |= RWF_APPEND;
   }

@@ -130,6 +130,7 @@ long MountCall::repeat(MakeCall make_call) {
   for (MountRetries retries;;) {
     const uint32_t mount = present_mount();
     const auto [result, was_made, saving] = try_once(make_call);
+    if (!was_made && result == -EROFS) return as_of_former_mount(result);
     const MountFailure failure = diagnose(mount, result < 0 ? result : saving, may_be_foreign);
     if (failure == MountFailure::none) return result < 0 ? result : saving ?: result;
     if (result >= 0) {

@@ -24,22 +24,20 @@ bool can_write_through(ShareMount::Id mount) {
 }  // namespace
 
 // The supervisor opens the real file, since nothing but SIGKILL would end our wait for a daemon
-// that is stopped. The job then runs ahead, and has the file as soon as the daemon answers.
+// that is stopped. We must not go on before it has the file, or a remount could still succeed.
 long start_writing_mount(ShareMount::Id mount) {
   using enum MountWriters::RealFile;
-  constexpr Time kLongestWait = 500 * kMillisecond;
   bool has_asked = false;
   return retry_until_ready([&]() -> long {
     const JobLock lock;
     MountWriters::Entry& entry = job().mount_writers.join(mount, actor(), process());
-    if (entry.real_file == open || job().daemon.is_away) return 0;
+    if (entry.real_file == open) return 0;
     if (entry.real_file != wanted && entry.real_file != opening) {
       if (has_asked && entry.real_file != closed) return entry.real_file == read_only ? -EROFS : 0;
       job().mount_writers.ask_for_real_file(entry);
     }
     has_asked = true;
-    if (read_clock() > entry.wanted_since + kLongestWait) return 0;
-    need_progress("other processes of the job", job().sinks.arrivals);
+    need_progress("the client daemon", job().sinks.arrivals);
     thread().need.is_brief = true;
     return kAgain;
   });

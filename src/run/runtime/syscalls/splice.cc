@@ -123,7 +123,7 @@ long splice_and_save(int pipe, int fd, int64_t* offset, size_t count) {
   set_path_by_inode(path, file.ino);
   const MayWaitOnMount waiting;
   const OwnedFd real(open_own(path.c_str(), O_WRONLY | O_DSYNC | kKeepsLocks));
-  AHEAD_PASS(real.get());
+  AHEAD_PASS(as_of_former_mount(real.get()));
   int unread = 0;
   AHEAD_PASS(sys(SYS_ioctl, pipe, FIONREAD, &unread));
   count = std::min<size_t>(count, std::max(unread, 1));
@@ -147,7 +147,7 @@ long splice_to_inherited(int pipe, int fd, int64_t* offset, size_t count) {
 long splice_to_share(int pipe, int fd, int64_t* offset, size_t count) {
   if (offset && !writable(offset)) return -EFAULT;
   if (!is_file(fd)) return splice_to_inherited(pipe, fd, offset, count);
-  if (is_read_only(descriptor(fd).mount)) return -EROFS;
+  if (refuses_open_writers(descriptor(fd).mount)) return -EROFS;
   AHEAD_PASS(before_kernel_uses(descriptor(fd)));
   Description* const shared = descriptor(fd).shared;
   if (offset || !shared) return splice_and_save(pipe, fd, offset, count);
