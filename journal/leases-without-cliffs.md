@@ -20,6 +20,7 @@ A lease is still of a directory, and a change to any file in it recalls it. Only
 
 - **Wide directories.** The client names the files that it wants: 8, then 64, and so on. One `stat` there must not cost the servers a scan of a million rows.
 - **A running job's files** are private to it, which spares that job new times. To lease them all would end that for a whole build, at one look by a colleague. So only the files that are asked for cease to be private.
+  At first a miss asked for 8 neighbours at once, and that [rolled back bystanders](bugs/a-colleagues-lease-took-a-private-mark.md).
 - **Several names.** The sequencer knows every directory that has a name for a file, and now recalls them all. A writer withholds only the leases of the directories that its change names. So a `remove` or `rename` recalls the writer's own lease on the others.
   A file with names in over 256 directories stays unleased, since each change to it would recall them all.
 

@@ -37,4 +37,3 @@ None of these has a test. The bugs that we can show are in [the known issues](..
 - Once, on overloaded cores, an audit of two groups ended with servers that were not all back within 120 s.
 - Once, at a load of 250 and with process ids nearly used up, a job's `fchmod` of an inherited file gave `ENOTCONN` after its daemon was killed and started again (`test_a_change_waits_while_there_is_no_daemon`). It passed in 143 further runs.
 - Once in some 640 promotions, a standby's first server fell silent just after it was promoted: see [the standby](standby.md#seen-once).
-- On e5fd6072, `./dev audit --seconds 170 --seed 20270111` reported three bystanders that were rolled back (cases 2 and 25), and `./dev history --minutes 3 --seed 20270110` one, during moves and a kill of all servers. Both ran at once. 989d9ddd's programs, alone and for 150 s, gave none on the audit's seed, so this is probably new. It was not traced. Logged looks, guessed free space and guessed lines each added ways for a batch to fail.

@@ -151,7 +151,7 @@ class Case:
             elif undone and self._outlasted_its_daemon(job):  # a known issue, which test_regressions_from_recorded_histories.py shows
                 self.counts["bystanders undone by a new daemon"] += 1
             elif undone:
-                yield "bystander", f"job {name} rolled back a process that depended on no wrong guess"
+                yield "bystander", f"job {name} rolled back a process that depended on no wrong guess: {job.get('rollbacks')}"
             else:
                 self.counts["bystanders spared by a rollback"] += job["stats"].get("processes_rolled_back", 0) > 0
 

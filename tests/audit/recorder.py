@@ -133,7 +133,8 @@ class Recorder:
         private, temporary = outside / f"private{name}", outside / f"temporary{name}"
         private.mkdir()
         temporary.mkdir()
-        launcher += [] if flags is None else [BIN / "ahead", "run", "--stats", stats, "--private", private, *flags, "--"]
+        trace = stats.with_suffix(".trace")
+        launcher += [] if flags is None else [BIN / "ahead", "run", "--stats", stats, "--trace", trace, "--private", private, *flags, "--"]
         job.update(started=time.time(), other_lines=[], hung=False, killed=False)
         for worker in job["workers"]:
             worker["reports"] = []
@@ -160,7 +161,10 @@ class Recorder:
         del self.running[process]
         job.update(ended=time.time(), status=process.status, errors=process.errors[-1500:] + job.pop("plight", ""),
                    stats=json.loads(stats.exists() and stats.read_text() or "{}"))
-        stats.unlink(missing_ok=True)
+        if "bystander undone" in job["other_lines"] and process.status == 0:
+            job["rollbacks"] = [event["args"] for event in json.loads(trace.read_text())["traceEvents"]
+                                if (event["name"], event["ph"]) == ("rollback", "b")]
+        stats.unlink(missing_ok=True), trace.unlink(missing_ok=True)
 
     @staticmethod
     def _hear(job, line, now):

@@ -86,6 +86,7 @@ class Leases {
   struct Scan {
     WalkOrder order;
     size_t files = 0;  // that were last asked for
+    Ino last_missed{};
     Time at = 0;
   };
 

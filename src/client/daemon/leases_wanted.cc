@@ -14,8 +14,6 @@ constexpr Time kAskAgainAfter = kSecond, kPollEvery = 10 * kMillisecond;
 // A listing up to the first size is fetched for a folder that is in use, and as much again for each
 // further time that it has kept a program waiting.
 constexpr uint64_t kMostNamesFetched = 5000;
-// Of one folder, at the first and at any later request for particular files.
-constexpr size_t kFewestFilesWanted = 8;
 // The sequencer also counts the folders above those that are leased.
 constexpr size_t kMostFoldersHeld = kMaxLeasedFolders / 8 * 7;
 // Two such rounds must outlast make_room(), beside what the program is using.
@@ -176,7 +174,11 @@ bool Leases::take_files(const Inode& folder, Ino missed, Time now) {
       !asked_at_.emplace(missed, now).second)
     return true;
   Scan& scan = scans_[folder.ino];
-  scan.files = std::clamp(8 * scan.files, kFewestFilesWanted, kMaxFilesWantedAtOnce);
+  // A colleague's job loses its private mark on each file that is asked for, and is then rolled
+  // back by a failover. So the neighbours are asked for only once a program has gone on to a second
+  // file.
+  if (std::exchange(scan.last_missed, missed) != missed)
+    scan.files = std::clamp<size_t>(8 * scan.files, 1, kMaxFilesWantedAtOnce);
   scan.at = now;
   const auto [later, earlier] = scan.order.sort(index_, {folder.ino}, missed, was_used_lately(now));
   std::vector<Ino> files = {missed};

@@ -19,19 +19,30 @@ std::string to_server(const T& message) {
 }
 
 // A verdict that a new sequencer repeats has no floor, but its files show if they were restamped.
+// A process was not if each file that it changed has ended up with the time of its own last change.
+// Times of change do not go back, so none of its earlier ones can have been given a later time.
 std::optional<TimeFloor> floor_shown_by(const Verdict& verdict, const Batch& batch) {
   TimeFloor floor{.first_proposed = INT64_MAX};
   Time last_proposed = 0;
+  std::map<std::pair<uint32_t, Ino>, Time> last_changes;  // by author; Ino::none stands for names
   for (StepReader reader(batch.steps); const Step* step = reader.next();) {
     const auto* change = std::get_if<Mutation>(step);
     if (!change || change->verb == Verb::lock || !change->has(Mutation::kHasAuthor)) continue;
     floor.first_proposed = std::min(floor.first_proposed, change->time);
     last_proposed = std::max(last_proposed, change->time);
-    if (std::ranges::count(floor.authors, change->author) == 0)
-      floor.authors.push_back(change->author);
+    last_changes[{change->author, change->name.empty() ? change->ino : Ino::none}] = change->time;
   }
+  std::unordered_map<Ino, Time> saved;
   for (const Inode& inode : verdict.inodes) {
+    saved[inode.ino] = inode.ctime;
     if (!inode.is_folder()) floor.last_given = std::max(floor.last_given, inode.ctime);
+  }
+  for (const auto& [change, time] : last_changes) {
+    const auto [author, ino] = change;
+    const auto found = saved.find(ino);
+    const bool has_kept_time = found != saved.end() && found->second == time;
+    if (!has_kept_time && (floor.authors.empty() || floor.authors.back() != author))
+      floor.authors.push_back(author);
   }
   if (floor.authors.empty() || floor.last_given <= last_proposed) return std::nullopt;
   return floor;

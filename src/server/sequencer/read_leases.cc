@@ -145,7 +145,11 @@ void ReadLeases::handle(const std::shared_ptr<Caller>& caller, const KeepLeases&
     for (const Ino file : request.wanted_files | std::views::take(kMaxFilesWantedAtOnce)) {
       const bool is_here = volume_of(file) == volume_of(folder) && !in_snapshot(file);
       const InodeRow* const row = is_here ? state_.find_within_budget(file) : nullptr;
-      if (row && is_leased_with(*row, folder)) end_privacy(holder, *row);
+      if (!row || !is_leased_with(*row, folder)) continue;
+      // The first is the one that a program has missed. A job that goes through its own files gives
+      // no reason to expect a read of its colleagues'.
+      if (file == request.wanted_files.front() && is_private_to_own_job(holder, *row)) break;
+      end_privacy(holder, *row);
     }
   }
   state_.keep();
@@ -185,14 +189,16 @@ Cover ReadLeases::grant(Holder& holder, Ino ino, Reach& reach) {
   return cover;
 }
 
+bool ReadLeases::is_private_to_own_job(const Holder& holder, const InodeRow& row) {
+  if (row.private_to == StreamId{}) return false;
+  const StreamRow* const stream = state_.find(stream_key(row.private_to));
+  return stream && Party(stream->uid, stream->session) == holder.party;
+}
+
 // From now on its job is not the only one that may have read it.
 void ReadLeases::end_privacy(const Holder& holder, const InodeRow& row) {
-  const StreamId job = row.private_to;
-  const Ino ino = row.inode.ino;
-  if (job == StreamId{} || !sessions_.is_live(job)) return;
-  const StreamRow* const stream = state_.find(stream_key(job));
-  if (!stream || Party(stream->uid, stream->session) != holder.party)
-    state_.change(inode_key(ino))->private_to = {};
+  if (row.private_to == StreamId{} || !sessions_.is_live(row.private_to)) return;
+  if (!is_private_to_own_job(holder, row)) state_.change(inode_key(row.inode.ino))->private_to = {};
 }
 
 bool ReadLeases::is_below_a_bar(const Holder& holder, Ino ino) const {

@@ -152,6 +152,7 @@ class ReadLeases {
   static Clock::duration pause_of(const Folder& folder);
 
   Cover grant(Holder& holder, Ino ino, Reach& reach);
+  bool is_private_to_own_job(const Holder& holder, const InodeRow& row);
   void end_privacy(const Holder& holder, const InodeRow& row);
   bool is_below_a_bar(const Holder& holder, Ino ino) const;
   void bar(Ino wall);

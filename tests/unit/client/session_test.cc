@@ -39,6 +39,7 @@ class SessionTest : public testing::Test {
   std::vector<std::string> take_sent() { return std::exchange(sent, {}); }
 
   std::vector<std::string> sent, heard;
+  TimeFloor floor;  // the last that was sent
   bool server_has_all = false;
   Session session{[this](std::string bytes, Lane lane) {
     const ToServer message = *decode<ToServer>(bytes);
@@ -46,7 +47,7 @@ class SessionTest : public testing::Test {
     if (const auto* batch = std::get_if<Batch>(&message)) {
       text = std::to_string(batch->id) + " after " + std::to_string(batch->after);
       if (batch->crossing && batch->crossing->floor)
-        text += " above " + std::to_string(batch->crossing->floor->last_given);
+        text += " above " + std::to_string((floor = *batch->crossing->floor).last_given);
     }
     if (std::holds_alternative<DeduplicatedBatch>(message)) text = "deduplicated";
     sent.push_back(lane == Lane::bulk ? text + " bulk" : text);
@@ -73,6 +74,31 @@ TEST_F(SessionTest, LearnsItsFloorFromARepeatedVerdict) {
   take_sent();
   submit(2, 0);
   EXPECT_THAT(take_sent(), ElementsAre("2 after 0 above 70"));
+}
+
+TEST_F(SessionTest, LeavesOutOfThatFloorAProcessWhoseFileHasKeptItsTime) {
+  StepWriter steps;
+  const auto change = [&](uint32_t author, Time time, Ino ino, std::string_view name = {}) {
+    steps.add(Mutation{.verb = name.empty() ? Verb::resize : Verb::link,
+                       .flags = Mutation::kHasAuthor,
+                       .time = time,
+                       .ino = ino,
+                       .name = name,
+                       .author = author});
+  };
+  change(1, 10, Ino{7}), change(2, 11, Ino{8}), change(2, 12, Ino{8}),
+      change(3, 13, Ino{9}, "name");
+  session.submit({kStream, 1, 0, std::move(steps).finish()}, [](const Batch&, auto) {});
+  session.connected();
+  session.receive(Judgement{{kStream,
+                             1,
+                             passed,
+                             {},
+                             {{.ino = Ino{7}, .ctime = 70},
+                              {.ino = Ino{8}, .ctime = 12},
+                              {.ino = Ino{9}, .ctime = 13}}}});
+  submit(2, 0);
+  EXPECT_THAT(floor.authors, ElementsAre(1, 3));
 }
 
 TEST_F(SessionTest, NeverResendsWhatFollowsAFailure) {

@@ -178,6 +178,23 @@ TEST_F(ReadLeaseTest, APrivateFileThatIsAskedForIsLeasedAndRecalled) {
   EXPECT_FALSE(goes_through({edit}));
 }
 
+TEST_F(ReadLeaseTest, AMissOfOnesOwnPrivateFileLeavesAColleaguesPrivate) {
+  const Ino anns = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(below, "anns", anns)}));
+  wait(1h);
+  Mutation edit = append(file, "x"), own = append(anns, "x");
+  for (Mutation* const one : {&edit, &own}) {
+    one->flags |= Mutation::kHasAuthor;
+    one->time = std::chrono::nanoseconds(now.time_since_epoch()).count();
+  }
+  EXPECT_TRUE(goes_through({edit}));
+  ASSERT_TRUE(passes(ann, {own}));
+  ask<LeaseNews>(ann, KeepLeases{.asked_at = 1, .wanted = {below}, .wanted_files = {anns, file}});
+  EXPECT_NE(row(file)->private_to, StreamId{});
+  ask<LeaseNews>(ann, KeepLeases{.asked_at = 2, .wanted = {below}, .wanted_files = {file, anns}});
+  EXPECT_EQ(row(file)->private_to, StreamId{});
+}
+
 TEST_F(ReadLeaseTest, AFileWithTwoNamesIsRecalledUnderBothAndEvenFromWhoeverRemovesTheOther) {
   EXPECT_TRUE(
       goes_through({Mutation{.verb = Verb::link, .ino = file, .folder = top, .name = "l"}}));
