@@ -141,6 +141,7 @@ three entries below are the place to start.
 | [lost-histories](lost-histories.md) | What must a server hear before it serves, if it may have gone back in time? |
 | [beyond-a-majority](beyond-a-majority.md) | Which losses and stale answers can no server prevent, and why? |
 | [backups-that-mislead](backups-that-mislead.md) | How does a backup know that a base is needed, a snapshot recent, and which number a volume had? |
+| [parallel-backups](parallel-backups.md) | How can a backup copy volumes side by side, and go into a pipe? |
 | [snapshot-differences](snapshot-differences.md) | How do the servers tell what has changed since a snapshot that is gone? |
 | [volumes](volumes.md) | How is one tree spread over groups of servers, and a part of it moved while in use? |
 | [ordering](ordering.md) | How does one job use several volumes, with no trip to the client and no two-phase commit? |

@@ -1,4 +1,7 @@
 // `ahead backup`, `verify-backup` and `restore`. See docs/operate/backups.md.
+#include <fcntl.h>
+
+#include <csignal>
 #include <filesystem>
 #include <iostream>
 #include <nlohmann/json.hpp>
@@ -11,6 +14,7 @@
 #include "tools/backup/backup_shelf.h"
 #include "tools/backup/backup_sources.h"
 #include "tools/backup/restore.h"
+#include "tools/backup/volume_tasks.h"
 #include "tools/control/cluster_folder.h"
 #include "tools/control/roster.h"
 #include "tools/control/snapshots.h"
@@ -19,6 +23,8 @@
 
 namespace ahead::tools {
 namespace {
+
+constexpr std::string_view kStandardOutput = "-";
 
 Result<VolumeTable> present_table(const Arguments& arguments) {
   const auto link = reach_as_administrator(arguments);
@@ -32,12 +38,17 @@ Result<BackupChain> open_base(const std::string& base_path, const std::string& p
   auto base = BackupChain::open(base_path);
   AHEAD_TRY(base);
   std::error_code ignored;
+  head.base = base->newest().fingerprint();
+  // Nobody can tell where a stream will be stored, so it must be put beside its base.
+  if (path == kStandardOutput) {
+    head.base_path = std::filesystem::path(base_path).filename();
+    return base;
+  }
   for (const BackupReader& needed : base->files()) {
     if (std::filesystem::equivalent(needed.path(), path, ignored))
       return Error{EINVAL, "the new backup needs " + path +
                                ", so it cannot replace it: choose another name"};
   }
-  head.base = base->newest().fingerprint();
   head.base_path = std::filesystem::proximate(
       base_path, std::filesystem::absolute(path, ignored).parent_path(), ignored);
   for (const BackupReader& needed : base->files()) {
@@ -160,8 +171,25 @@ Result<bool> have_volumes_changed(const Arguments& arguments,
          });
 }
 
-// False, with nothing written, if it must begin again.
-Result<bool> try_to_back_up(const Arguments& arguments) {
+// Each volume's snapshot is deleted as soon as that volume has been copied.
+Status copy_volumes(size_t at_once, std::list<BackupSource> sources, BackupContents& contents) {
+  VolumeTasks tasks(at_once);
+  while (!sources.empty()) {
+    AHEAD_TRY(tasks.await_turn());
+    std::list<BackupSource> one;
+    one.splice(one.end(), sources, sources.begin());
+    auto work = [&contents, own = std::move(one)](const std::stop_token& stop) {
+      return own.front().add_to(contents, stop);
+    };
+    tasks.start("", std::move(work), std::identity());
+  }
+  return tasks.await_all();
+}
+
+// False, with nothing written, if it must begin again. `stream` is open if FILE is "-".
+Result<bool> try_to_back_up(const Arguments& arguments, const Fd& stream) {
+  const auto parallel = parallel_volumes(arguments);
+  AHEAD_TRY(parallel);
   const std::string path = arguments.text("FILE");
   BackupPiece head{.counts_left_out = true};
   const auto volumes = survey_share(arguments, head);
@@ -172,15 +200,15 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
     AHEAD_TRY(opened);
     base = std::move(*opened);
   }
-  const bool has_volumes = volumes->back().id != VolumeId::root;
-  auto writer = BackupWriter::create(path, base || has_volumes ? 2 : 1);
+  auto writer = stream ? BackupWriter::stream_to(stream) : BackupWriter::create(path);
   AHEAD_TRY(writer);
   const auto table = present_table(arguments);
   AHEAD_TRY(table);
-  auto old = check_what_would_be_replaced(path, head.cluster, *volumes, *table);
+  auto old = stream ? std::optional<Replaced>()
+                    : check_what_would_be_replaced(path, head.cluster, *volumes, *table);
   AHEAD_TRY(old);
-  auto maker = std::make_unique<BackupMaker>(*writer);
-  if (base) AHEAD_TRY(maker->build_on(*base));
+  auto contents = std::make_unique<BackupContents>(*writer);
+  if (base) AHEAD_TRY(contents->build_on(*base));
 
   auto chosen = choose_sources(arguments, *table, *volumes);
   AHEAD_TRY(chosen);
@@ -200,21 +228,36 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
   }
   AHEAD_TRY(writer->add(head));
   const bool reads_live = std::ranges::any_of(sources, &BackupSource::is_live);
-  for (; !sources.empty(); sources.pop_front()) AHEAD_TRY(sources.front().add_to(*maker));
-  maker.reset();
+  AHEAD_TRY(copy_volumes(*parallel, std::move(sources), *contents));
+  contents.reset();
   const auto has_missed_one =
       reads_live ? have_volumes_changed(arguments, *volumes) : Result(false);
   AHEAD_TRY(has_missed_one);
+  if (*has_missed_one && stream)
+    return Error{EAGAIN,
+                 "a volume has been made or deleted meanwhile, so what was written is no backup: "
+                 "run this again"};
   if (*has_missed_one) return false;
   AHEAD_TRY(add_last_piece(arguments, *writer));
-  AHEAD_TRY(put_in_place(*writer, path, head.moment, *old));
-  AHEAD_TRY(check_lacks_nothing(path, head));
+  AHEAD_TRY(stream ? writer->finish_stream() : put_in_place(*writer, path, head.moment, *old));
+  AHEAD_TRY(check_lacks_nothing(stream ? "the backup" : path, head));
   return true;
 }
 
+// From now on, whatever is printed goes to standard error. If the reader goes away, the backup
+// fails in the ordinary way, and so deletes its snapshots.
+Result<Fd> take_standard_output() {
+  Fd output(::fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
+  if (!output || ::dup2(STDERR_FILENO, STDOUT_FILENO) < 0) return system_error("standard output");
+  std::signal(SIGPIPE, SIG_IGN);
+  return output;
+}
+
 Status backup(const Arguments& arguments) {
+  Fd stream;
+  if (arguments.text("FILE") == kStandardOutput) AHEAD_TRY(assign(stream, take_standard_output()));
   for (;;) {
-    const auto is_done = try_to_back_up(arguments);
+    const auto is_done = try_to_back_up(arguments, stream);
     AHEAD_TRY(is_done);
     if (*is_done) return {};
     std::cerr << "A volume has just been made or deleted, so the backup begins again." << std::endl;
@@ -288,11 +331,18 @@ Result<std::vector<Revoke>> revocations_to_repeat(const Arguments& arguments,
   return orders;
 }
 
+Result<BackupChain> open_backup(const Arguments& arguments) {
+  if (arguments.text("FILE") == kStandardOutput)
+    return Error{EINVAL, "a backup cannot be read from a pipe: copy it into a file first"};
+  return BackupChain::open(arguments.text("FILE"));
+}
+
 Status restore_backup(const Arguments& arguments) {
   if (arguments.has("--to") && !arguments.has("--path")) return Error{EINVAL, "--to needs --path"};
   if (arguments.has("--volume") && arguments.has("--path"))
     return Error{EINVAL, "give --volume or --path, not both"};
-  auto backup = BackupChain::open(arguments.text("FILE"));
+  AHEAD_TRY(parallel_volumes(arguments));
+  auto backup = open_backup(arguments);
   AHEAD_TRY(backup);
   const auto groups = Survey::groups_in(arguments.text("DIR"));
   if (!arguments.has("--path") && groups && groups->size() > 1) {
@@ -315,7 +365,7 @@ Status restore_backup(const Arguments& arguments) {
 }
 
 Status verify_backup(const Arguments& arguments) {
-  auto backup = BackupChain::open(arguments.text("FILE"));
+  auto backup = open_backup(arguments);
   AHEAD_TRY(backup);
   AHEAD_TRY(backup->verify());
   AHEAD_TRY(backup->check_listings());
@@ -356,11 +406,12 @@ std::vector<Command> backup_commands() {
       {"backup",
        "Save a snapshot of the share in a file",
        {{"DIR", "The folder that `ahead cluster init` made, or one from `ahead user add --backup`"},
-        file,
+        {"FILE", "The backup, or - for standard output"},
         {"--since EARLIER", "Leave out the content that this backup has; keep the two together"},
         {"--snapshot NAME",
          "Which; by default a new one or, with a backup's credentials, the newest if it is recent"},
         {"--volume PATH", "Save only the volume whose root this is"},
+        kParallelOption,
         patience},
        backup},
       {"verify-backup",
@@ -380,6 +431,7 @@ std::vector<Command> backup_commands() {
         // be started. There is no gain to measure. See journal/restores-that-ask.md.
         {"--without-group N...",
          "If that group is down, give the folders above its volumes the backup's rights"},
+        kParallelOption,
         patience},
        restore_backup},
   };

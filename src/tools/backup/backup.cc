@@ -1,6 +1,7 @@
 #include "tools/backup/backup.h"
 
 #include "fs/content/walk.h"
+#include "tools/backup/volume_tasks.h"
 
 namespace ahead::tools {
 namespace {
@@ -15,68 +16,76 @@ bool is_left_out(Ino ino, Ino top) {
   return is_snapshots_folder(ino) || (is_volume_root(ino) && ino != top);
 }
 
-}  // namespace
+class VolumeCopy {
+ public:
+  VolumeCopy(client::DirectLink& servers, Ino top, BackupContents& contents, std::stop_token stop)
+      : servers_(servers), top_(top), contents_(contents), stop_(std::move(stop)) {}
 
-Status BackupMaker::build_on(const BackupChain& base) {
-  is_incremental_ = true;
-  const auto head = base.newest().first_piece();
-  AHEAD_TRY(head);
-  base_marks_ = head->marks;
-  return base.skim([this](const BackupPiece& piece) {
-    held_.insert(piece.hashes.begin(), piece.hashes.end());
-    if (piece.hashes.empty()) {
-      for (const std::string_view chunk : piece.chunks) held_.insert(hash_chunk(chunk));
-    }
-    for (const Inode& inode : piece.inodes) {
-      if (inode.is_file() && inode.size > kBlockBytes) whole_trees_.insert(tree_of(inode));
-    }
-    return Status();
-  });
-}
+  Status run();
 
-Status BackupMaker::add_volume(client::DirectLink& servers, Ino top) {
-  servers_ = &servers;
-  top_ = top;
-  fetches_content_later_ = is_incremental_ && in_snapshot(top);
-  progress_.begin("backing up", {});
-  const Status added = add_all_pieces();
-  progress_.end();
-  small_ = large_ = {};
-  return added;
-}
+ private:
+  struct Wanted {
+    Ino ino{};
+    Hash root;
+    uint64_t size = 0;
+  };
+  struct TreeRecord {
+    std::string bytes;
+    uint64_t entries = 0;
+  };
 
-Status BackupMaker::add_all_pieces() {
+  Status add_names(Reply reply);
+  void want(const Inode& file);
+  Status fetch_chunks(Request::Question question,
+                      std::unordered_map<Hash, std::string>* kept = nullptr);
+  Status add_small_files(std::span<const Wanted> files);
+  Status add_window(const Wanted& file, uint64_t& offset);
+
+  client::DirectLink& servers_;
+  const Ino top_;
+  BackupContents& contents_;
+  const std::stop_token stop_;
+  const bool fetches_content_later_ = contents_.is_incremental() && in_snapshot(top_);
+  // After a failover the listing starts again, and what has gone into a pipe cannot be taken back.
+  // So it is written only once it is complete. A chunk that no file needs in the end does no harm.
+  std::vector<TreeRecord> tree_;
+  std::vector<Wanted> small_, large_;
+};
+
+Status VolumeCopy::run() {
   FetchBackup question{top_, fetches_content_later_, true};
-  const auto base = std::ranges::find(base_marks_, live_of(top_), &BackupMark::root);
-  if (base != base_marks_.end()) question.since = base->snapshot;
+  question.since = contents_.base_mark(live_of(top_));
   bool has_top = false;
-  const uint64_t start = writer_.bytes();
-  AHEAD_TRY(servers_->ask(question, [&](Reply reply, bool restart) -> Status {
+  AHEAD_TRY(servers_.ask(question, [&](Reply reply, bool restart) -> Status {
+    if (stop_.stop_requested()) return kTaskStopped;
     if (restart) {
-      AHEAD_TRY(writer_.rewind(start));
-      progress_.begin("backing up again", {});
+      tree_ = {};
       small_ = large_ = {};
       has_top = false;
     }
     has_top |= reply.is_difference || !reply.facts.inodes.empty();
-    return add_names(std::move(reply), writer_.bytes() == start);
+    return add_names(std::move(reply));
   }));
   if (!has_top) return in_snapshot(top_) ? kSnapshotGone : Error{ENOENT, "the volume is lost"};
+  for (const TreeRecord& record : std::exchange(tree_, {}))
+    AHEAD_TRY(contents_.add_record(record.bytes, record.entries));
   for (std::span rest(small_); !rest.empty();) {
     const std::span part = rest.first(std::min(rest.size(), kSmallFilesAtOnce));
     AHEAD_TRY(add_small_files(part));
     rest = rest.subspan(part.size());
   }
   for (const Wanted& file : large_) {
-    if (!whole_trees_.emplace(file.root.bytes, height_for(file.size)).second) continue;
+    if (!contents_.undertake_content(file.root, file.size)) continue;
     for (uint64_t offset = 0; offset < file.size;) AHEAD_TRY(add_window(file, offset));
   }
   return {};
 }
 
 // Inodes get their live numbers, so that a backup does not depend on which snapshot it came from.
-Status BackupMaker::add_names(Reply reply, bool is_first) {
+Status VolumeCopy::add_names(Reply reply) {
   BackupPiece piece;
+  const bool is_first = tree_.empty();
+  uint64_t entries = 0;
   if (is_first && reply.is_difference) piece.begins_difference_of = live_of(top_);
   // A snapshot's root counts the name `.snapshot` too, though it does not list it.
   if (is_first && is_frozen(top_)) piece.roots_with_snapshots.push_back(live_of(top_));
@@ -93,60 +102,42 @@ Status BackupMaker::add_names(Reply reply, bool is_first) {
     std::erase_if(page.names, [this](const Name& name) { return is_left_out(name.ino, top_); });
     page.folder = live_of(page.folder);
     for (Name& name : page.names) name.ino = live_of(name.ino);
-    progress_.advance({page.names.size()});
+    entries += page.names.size();
   }
   for (XattrsOf& xattrs : piece.xattrs = std::move(reply.all_xattrs))
     xattrs.ino = live_of(xattrs.ino);
   for (ListsOf& lists : piece.lists = std::move(reply.facts.lists)) lists.ino = live_of(lists.ino);
-  // These are not noted as held, since a failover would throw the piece away.
-  for (const Chunk& chunk : reply.facts.chunks) {
-    if (const Hash hash = hash_chunk(chunk.bytes); !held_.contains(hash))
-      add_chunk(piece, hash, chunk);
-  }
-  return writer_.add(piece);
+  tree_.push_back({record_of(piece), entries});
+  return contents_.add_chunks(reply.facts.chunks);
 }
 
-void BackupMaker::want(const Inode& file) {
-  if (file.content.empty()) return;
-  const bool is_large = file.size > kBlockBytes;
-  if (is_large ? whole_trees_.contains(tree_of(file)) : held_.contains(file.content)) return;
-  (is_large ? large_ : small_).push_back({file.ino, file.content, file.size});
-}
-
-void BackupMaker::add_chunk(BackupPiece& piece, const Hash& hash, const Chunk& chunk) {
-  piece.hashes.push_back(hash);
-  piece.chunks.push_back(chunk.bytes);
-  progress_.advance({.bytes = chunk.bytes.size()});
+void VolumeCopy::want(const Inode& file) {
+  if (file.content.empty() || contents_.has_content(file)) return;
+  (file.size > kBlockBytes ? large_ : small_).push_back({file.ino, file.content, file.size});
 }
 
 // After a failover the answer starts again, and what has been written is passed over.
-Status BackupMaker::fetch_chunks(Request::Question question,
-                                 std::unordered_map<Hash, std::string>* kept) {
-  const Status fetched = servers_->ask(std::move(question), [&](const Reply& reply, bool) {
-    BackupPiece piece;
-    for (const Chunk& chunk : reply.facts.chunks) {
-      const Hash hash = hash_chunk(chunk.bytes);
-      if (held_.insert(hash).second) add_chunk(piece, hash, chunk);
-      if (kept) kept->emplace(hash, chunk.bytes);
-    }
-    return piece.chunks.empty() ? Status() : writer_.add(piece);
+Status VolumeCopy::fetch_chunks(Request::Question question,
+                                std::unordered_map<Hash, std::string>* kept) {
+  const Status fetched = servers_.ask(std::move(question), [&](const Reply& reply, bool) {
+    return stop_.stop_requested() ? kTaskStopped : contents_.add_chunks(reply.facts.chunks, kept);
   });
   return !fetched && fetched.error().code == ESTALE ? kSnapshotGone : fetched;
 }
 
-Status BackupMaker::add_small_files(std::span<const Wanted> files) {
+Status VolumeCopy::add_small_files(std::span<const Wanted> files) {
   FetchInodes question{.content_up_to = kBlockBytes};
   for (const Wanted& file : files) {
-    if (!held_.contains(file.root)) question.inos.push_back(file.ino);
+    if (!contents_.has_chunk(file.root)) question.inos.push_back(file.ino);
   }
   if (!question.inos.empty()) AHEAD_TRY(fetch_chunks(std::move(question)));
-  const auto is_held = [this](const Wanted& file) { return held_.contains(file.root); };
+  const auto is_held = [this](const Wanted& file) { return contents_.has_chunk(file.root); };
   return std::ranges::all_of(files, is_held) ? Status() : kSnapshotGone;
 }
 
 // Moves `offset` on. A window's index shows which of its blocks are new, and where the next data
 // is in a file that is mostly a hole.
-Status BackupMaker::add_window(const Wanted& file, uint64_t& offset) {
+Status VolumeCopy::add_window(const Wanted& file, uint64_t& offset) {
   using Parts = FetchContent::Parts;
   std::unordered_map<Hash, std::string> index;
   AHEAD_TRY(fetch_chunks(FetchContent{file.ino, file.root, {{offset, kWindowBytes}}, Parts::index},
@@ -165,14 +156,21 @@ Status BackupMaker::add_window(const Wanted& file, uint64_t& offset) {
       const auto found = index.find(node->hash);
       if (found == index.end()) return kSnapshotGone;
       walk.enter(*node, found->second);
-    } else if (!held_.contains(node->hash)) {
+    } else if (!contents_.has_chunk(node->hash)) {
       question.ranges.push_back({node->offset, kBlockBytes});
       leaves.push_back(node->hash);
     }
   }
   if (!leaves.empty()) AHEAD_TRY(fetch_chunks(std::move(question)));
-  const auto is_held = [this](const Hash& leaf) { return held_.contains(leaf); };
+  const auto is_held = [this](const Hash& leaf) { return contents_.has_chunk(leaf); };
   return std::ranges::all_of(leaves, is_held) ? Status() : kSnapshotGone;
+}
+
+}  // namespace
+
+Status back_up_volume(client::DirectLink& servers, Ino top, BackupContents& contents,
+                      const std::stop_token& stop) {
+  return VolumeCopy(servers, top, contents, stop).run();
 }
 
 }  // namespace ahead::tools

@@ -64,6 +64,18 @@ Status BackupChain::read_tree(const Take& take) const {
                   : newest().each_piece(take, BackupReader::Check::nothing);
 }
 
+Status BackupChain::read_volume(VolumeId volume, const Take& take) const {
+  if (merged_ && *merged_) return (*merged_)->each_piece_below(std::array{root_of(volume)}, take);
+  const auto places = trees_.find(volume);
+  if (places == trees_.end()) return kInconsistentBackup;
+  for (const size_t place : places->second) {
+    const auto piece = newest().piece_at(place);
+    AHEAD_TRY(piece);
+    AHEAD_TRY(take(*piece));
+  }
+  return {};
+}
+
 Status BackupChain::skim(const Take& take) const {
   for (const BackupReader& file : files_)
     AHEAD_TRY(file.each_piece(take, BackupReader::Check::nothing));
@@ -72,7 +84,9 @@ Status BackupChain::skim(const Take& take) const {
 
 Status BackupChain::verify(BackupReader::Check check) {
   AHEAD_TRY(index_chunks(check));
-  return verify_tree();
+  AHEAD_TRY(verify_tree());
+  fingerprint_ = newest().fingerprint();
+  return merged_ && *merged_ ? Status() : assign(trees_, newest().find_trees());
 }
 
 Status BackupChain::index_chunks(BackupReader::Check check) {

@@ -34,6 +34,9 @@ class BackupChain {
   Status verify(BackupReader::Check check = BackupReader::Check::checksums);
   // These are for a chain that has been verified.
   std::string_view chunk(const Hash& hash) const;
+  // As read_tree(), for one volume alone. Several threads may call it at once.
+  Status read_volume(VolumeId volume, const Take& take) const;
+  const Hash& fingerprint() const { return fingerprint_; }  // of the newest
   // Fails if a folder has fewer names than it counts, as when a server could not read them all. The
   // rest of such a backup can be restored.
   Status check_listings() const;
@@ -49,6 +52,8 @@ class BackupChain {
   std::vector<BackupVolume> volumes_;
   // From the first read_tree() on. Null if the newest file has the whole tree by itself.
   mutable std::optional<std::unique_ptr<MergedTree>> merged_;
+  std::map<VolumeId, BackupReader::Places> trees_;  // in the newest file, unless it is merged
+  Hash fingerprint_;
   std::unordered_map<Hash, std::string_view> chunks_;
   uint64_t names_ = 0, content_bytes_ = 0, short_listings_ = 0;
 };

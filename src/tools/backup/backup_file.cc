@@ -5,21 +5,18 @@
 #include <sys/stat.h>
 
 #include "base/durable.h"
+#include "base/log.h"
 #include "fs/content/chunk.h"
 #include "tools/backup/backup_mapping.h"
 
 namespace ahead::tools {
 namespace {
 
-constexpr std::string_view kHeading = "AheadFS backup, format 1\n";
-// An older release would find an incremental backup's chunks missing half way through a restore.
-constexpr std::string_view kSecondHeading = "AheadFS backup, format 2\n";
-// An older release would restore it without its access lists.
-constexpr std::string_view kListsHeading = "AheadFS backup, format 3\n";
-// An older release would take what has changed for all that there is.
-constexpr std::string_view kDifferenceHeading = "AheadFS backup, format 4\n";
-static_assert(kHeading.size() == kSecondHeading.size() && kHeading.size() == kListsHeading.size() &&
-              kHeading.size() == kDifferenceHeading.size());
+constexpr std::string_view kHeading = "AheadFS backup, format 4\n";
+// These have no incremental backups, no access lists and no differences, in that order, and are
+// otherwise the same.
+constexpr std::array<std::string_view, 3> kEarlierHeadings = {
+    "AheadFS backup, format 1\n", "AheadFS backup, format 2\n", "AheadFS backup, format 3\n"};
 
 struct Record {
   std::string_view piece;
@@ -56,50 +53,59 @@ Status give_second_name(const std::string& path, const std::string& second) {
   return system_error("linking " + second);
 }
 
+// A piece is of one volume. Ino::none if it has only chunks, or is the first or the last.
+Ino any_inode_in(const BackupPiece& piece) {
+  if (!piece.inodes.empty()) return piece.inodes.front().ino;
+  if (!piece.pages.empty()) return piece.pages.front().folder;
+  if (!piece.xattrs.empty()) return piece.xattrs.front().ino;
+  return piece.lists.empty() ? Ino::none : piece.lists.front().ino;
+}
+
 }  // namespace
 
-Result<BackupWriter> BackupWriter::create(const std::string& path, int format) {
+std::string record_of(const BackupPiece& piece) {
+  const std::string bytes = encode(piece);
+  return encode(Record{bytes, hash_chunk(bytes)});
+}
+
+Result<BackupWriter> BackupWriter::create(const std::string& path) {
   // The last step would replace a device or a link, and not write to it.
   if (struct stat status; ::lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
-    return Error{EINVAL, path + " is not a regular file"};
+    return Error{EINVAL,
+                 path + " is not a regular file: to write to it, give - and redirect the output"};
   }
   BackupWriter writer;
   writer.path_ = path;
   auto file = create_private_file(writer.partial_path());
   AHEAD_TRY(file);
   writer.file_ = std::move(*file);
-  AHEAD_TRY(write_all(writer.file_.get(), format == 1 ? kHeading : kSecondHeading));
+  return writer;
+}
+
+Result<BackupWriter> BackupWriter::stream_to(const Fd& output) {
+  if (::isatty(output.get())) return Error{EINVAL, "a backup is not written to a terminal"};
+  BackupWriter writer;
+  writer.file_ = Fd(::fcntl(output.get(), F_DUPFD_CLOEXEC, 0));
+  if (!writer.file_) return system_error("standard output");
   return writer;
 }
 
 BackupWriter::~BackupWriter() {
-  if (file_ && is_at(file_, partial_path())) ::unlink(partial_path().c_str());
+  if (file_ && !path_.empty() && is_at(file_, partial_path())) ::unlink(partial_path().c_str());
 }
 
-Status BackupWriter::rewind(uint64_t bytes) {
-  bytes_ = bytes;
-  const auto length = static_cast<off_t>(kHeading.size() + bytes);
-  return ::ftruncate(file_.get(), length) == 0 ? Status() : system_error(partial_path());
+// Nothing is written before the first piece, so that a backup can begin again until then.
+Status BackupWriter::add_record(std::string_view record) {
+  const bool is_first = std::exchange(bytes_, bytes_ + record.size()) == 0;
+  return write_all(file_.get(), is_first ? concat(kHeading, record) : record);
 }
 
-Status BackupWriter::add(const BackupPiece& piece) {
-  const std::string bytes = encode(piece);
-  const std::string record = encode(Record{bytes, hash_chunk(bytes)});
-  bytes_ += record.size();
-  has_lists_ |= !piece.lists.empty();
-  has_difference_ |= piece.begins_difference_of != Ino::none;
-  return write_all(file_.get(), record);
+Status BackupWriter::finish_stream() {
+  // A pipe or a tape has nothing to sync, and says EINVAL.
+  return ::fsync(file_.get()) == 0 || errno == EINVAL ? Status() : system_error("standard output");
 }
 
 Status BackupWriter::finish(const std::string& keep_old_as) {
-  const std::string_view heading = has_difference_ ? kDifferenceHeading
-                                   : has_lists_    ? kListsHeading
-                                                   : "";
-  // With O_APPEND, even pwrite would append.
-  if (!heading.empty() &&
-      (::fcntl(file_.get(), F_SETFL, 0) != 0 ||
-       ::pwrite(file_.get(), heading.data(), heading.size(), 0) != std::ssize(heading)))
-    return system_error("writing " + partial_path());
   if (::fsync(file_.get()) != 0) return system_error("writing " + partial_path());
   if (!is_at(file_, partial_path())) {
     return Error{ESTALE, "somebody has moved or replaced " + partial_path()};
@@ -115,15 +121,18 @@ Result<BackupReader> BackupReader::open(const std::string& path) {
   AHEAD_TRY(file);
   struct stat status;
   if (::fstat(file->get(), &status) != 0) return system_error(path);
+  if (S_ISFIFO(status.st_mode) || S_ISCHR(status.st_mode))
+    return Error{
+        EINVAL,
+        path + " is not a backup but a pipe or a device: copy the backup into a file first"};
   if (!S_ISREG(status.st_mode) || status.st_size == 0) return foreign;
   const size_t size = status.st_size;
   BackupReader reader;
   reader.path_ = path;
   AHEAD_TRY(assign(reader.mapping_, map_backup(*file, size, path)));
   reader.pieces_ = {static_cast<const char*>(reader.mapping_.get()), size};
-  if (!reader.pieces_.starts_with(kHeading) && !reader.pieces_.starts_with(kSecondHeading) &&
-      !reader.pieces_.starts_with(kListsHeading) && !reader.pieces_.starts_with(kDifferenceHeading))
-    return foreign;
+  const std::string_view heading = reader.pieces_.substr(0, kHeading.size());
+  if (heading != kHeading && std::ranges::count(kEarlierHeadings, heading) == 0) return foreign;
   reader.pieces_.remove_prefix(kHeading.size());
   return reader;
 }
@@ -142,6 +151,23 @@ Result<BackupPiece> BackupReader::next_piece(Decoder& records, Check check) cons
 Result<BackupPiece> BackupReader::first_piece() const {
   Decoder records(pieces_);
   return next_piece(records, Check::checksums);
+}
+
+Result<std::map<VolumeId, BackupReader::Places>> BackupReader::find_trees() const {
+  std::map<VolumeId, Places> trees;
+  for (Decoder records(pieces_);;) {
+    const size_t place = pieces_.size() - records.rest().size();
+    const auto piece = next_piece(records, Check::nothing);
+    AHEAD_TRY(piece);
+    if (const Ino ino = any_inode_in(*piece); ino != Ino::none)
+      trees[volume_of(ino)].push_back(place);
+    if (piece->last) return trees;
+  }
+}
+
+Result<BackupPiece> BackupReader::piece_at(size_t place) const {
+  Decoder records(pieces_.substr(place));
+  return next_piece(records, Check::nothing);
 }
 
 Status BackupReader::each_piece(const std::function<Status(const BackupPiece&)>& take,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "base/fd.h"
@@ -79,29 +80,33 @@ struct BackupPiece {
                      marks, begins_difference_of, last_retired, lacking, settings)
 };
 
-// Writes to "`path`.partial", so nothing is at `path` until the whole backup is durable.
+// The piece as it stands in the file, with its length and checksum.
+std::string record_of(const BackupPiece& piece);
+
 class BackupWriter {
  public:
-  static Result<BackupWriter> create(const std::string& path, int format);
+  // Writes to "`path`.partial", so nothing is at `path` until the whole backup is durable.
+  static Result<BackupWriter> create(const std::string& path);
+  // It never seeks or reads, so `output` may be a pipe or a tape.
+  static Result<BackupWriter> stream_to(const Fd& output);
   BackupWriter(BackupWriter&&) = default;
   BackupWriter& operator=(BackupWriter&&) = default;
   ~BackupWriter();
 
-  // Throws away all that has been added since bytes() was this.
-  Status rewind(uint64_t bytes);
-  Status add(const BackupPiece& piece);
+  Status add(const BackupPiece& piece) { return add_record(record_of(piece)); }
+  Status add_record(std::string_view record);
   uint64_t bytes() const { return bytes_; }
   std::string partial_path() const { return path_ + ".partial"; }
   // Puts it at `path`. What was there gets the name `keep_old_as`, unless that is empty.
   Status finish(const std::string& keep_old_as);
+  Status finish_stream();
 
  private:
   BackupWriter() = default;
 
-  std::string path_;
-  Fd file_;  // locked, against a second backup to the same path
+  std::string path_;  // empty for a stream
+  Fd file_;           // locked, against a second backup to the same path
   uint64_t bytes_ = 0;
-  bool has_lists_ = false, has_difference_ = false;
 };
 
 class BackupReader {
@@ -115,6 +120,10 @@ class BackupReader {
   Status each_piece(const std::function<Status(const BackupPiece&)>& take,
                     Check check = Check::checksums) const;
   Result<BackupPiece> first_piece() const;
+  // Where the pieces begin that have each volume's names, inodes and extended attributes.
+  using Places = std::vector<size_t>;
+  Result<std::map<VolumeId, Places>> find_trees() const;
+  Result<BackupPiece> piece_at(size_t place) const;  // unchecked
   const std::string& path() const { return path_; }
   uint64_t bytes() const { return pieces_.size(); }
   // Tells it from any other backup.

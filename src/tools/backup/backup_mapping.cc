@@ -15,7 +15,7 @@ struct Mapping {
   std::string complaint;
 };
 
-// Only one thread reads backups, and it is not changing this when it faults on one.
+// One thread changes this, and only while no other reads a backup.
 std::list<Mapping> mappings;
 
 void on_bus_error(int number, siginfo_t* fault, void*) {

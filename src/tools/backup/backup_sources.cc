@@ -175,10 +175,11 @@ Status BackupSource::choose(uint64_t token) {
   return {};
 }
 
-Status BackupSource::add_to(BackupMaker& maker) const {
+Status BackupSource::add_to(BackupContents& contents, const std::stop_token& stop) const {
   const auto servers = reach_as_administrator(arguments_, volume_.id);
   AHEAD_TRY(servers);
-  Status added = maker.add_volume(**servers, in_slot(snapshot_.slot, root_of(volume_.id)));
+  Status added =
+      back_up_volume(**servers, in_slot(snapshot_.slot, root_of(volume_.id)), contents, stop);
   if (added && !is_live()) added = check_snapshot_stands(**servers);
   if (added) return {};
   return Error{added.error().code, "/" + volume_.path + ": " + added.error().message};

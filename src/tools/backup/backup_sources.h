@@ -24,7 +24,7 @@ class BackupSource {
   // Without a snapshot from a cut it takes one, if it can. With a backup's credentials it prefers a
   // scheduled one that has `token`.
   Status choose(uint64_t token);
-  Status add_to(BackupMaker& maker) const;
+  Status add_to(BackupContents& contents, const std::stop_token& stop) const;
 
   const VolumeEntry& volume() const { return volume_; }
   bool is_live() const { return snapshot_.slot == SnapshotSlot::none; }

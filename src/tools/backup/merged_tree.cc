@@ -68,11 +68,11 @@ Status MergedTree::tell(Ino ino, BackupPiece& piece) const {
   return {};
 }
 
-Status MergedTree::each_piece(const std::function<Status(const BackupPiece&)>& take) const {
+Status MergedTree::each_piece_below(std::span<const Ino> roots, const Take& take) const {
   BackupPiece piece = left_out_;
-  for (const Ino root : roots_) AHEAD_TRY(tell(root, piece));
+  for (const Ino root : roots) AHEAD_TRY(tell(root, piece));
   size_t listed = 0;
-  for (std::deque folders(roots_.begin(), roots_.end()); !folders.empty(); folders.pop_front()) {
+  for (std::deque folders(roots.begin(), roots.end()); !folders.empty(); folders.pop_front()) {
     const Names page{.folder = folders.front(), .kind = Names::Kind::listing};
     const auto listing = listings_.find(page.folder);
     // A damaged chain could have a folder inside itself.

@@ -15,7 +15,9 @@ class MergedTree {
                                  std::span<const BackupVolume> volumes);
 
   // Pieces as a full backup would have them, but without chunks.
-  Status each_piece(const std::function<Status(const BackupPiece&)>& take) const;
+  using Take = std::function<Status(const BackupPiece&)>;
+  Status each_piece(const Take& take) const { return each_piece_below(roots_, take); }
+  Status each_piece_below(std::span<const Ino> roots, const Take& take) const;
 
  private:
   struct Node {

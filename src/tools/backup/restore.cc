@@ -1,6 +1,6 @@
 #include "tools/backup/restore.h"
 
-#include <deque>
+#include <atomic>
 #include <iostream>
 #include <map>
 
@@ -10,14 +10,13 @@
 #include "tools/backup/restore_marker.h"
 #include "tools/backup/restore_plan.h"
 #include "tools/backup/restorer.h"
-#include "tools/backup/resumable_stream.h"
+#include "tools/backup/volume_fill.h"
+#include "tools/backup/volume_tasks.h"
 #include "tools/control/volume_root.h"
 #include "tools/control/volumes.h"
 
 namespace ahead::tools {
 namespace {
-
-const std::string kReservedNames[] = {kProgressFolder, std::string(kSnapshotsFolder)};
 
 Time now() { return wall_time().count(); }
 
@@ -31,13 +30,16 @@ class ShareRestore {
     if (!volumes.front().path.empty()) AHEAD_TRY(check_root_is_not_lost(volumes.front()));
     AHEAD_TRY(enter_emptied_groups(arguments_, volumes));
     AHEAD_TRY(find_lacking());
-    std::vector<std::string> passed_over;
+    const auto parallel = parallel_volumes(arguments_);
+    AHEAD_TRY(parallel);
+    VolumeTasks tasks(*parallel);
     size_t survivors = 0;
     for (const BackupVolume& volume : volumes) {
+      AHEAD_TRY(tasks.await_turn(volume.path));
       const auto is_above = [&](const std::string& path) {
         return volume.path.starts_with(path + "/");
       };
-      const auto id = std::ranges::any_of(passed_over, is_above)
+      const auto id = std::ranges::any_of(passed_over_, is_above)
                           ? Error{EEXIST, "it lies in a volume that was passed over"}
                           : find_or_create(volume);
       if (id && *id != volume_of(volume.root)) {
@@ -56,42 +58,30 @@ class ShareRestore {
           continue;
         }
       }
-      const Status filled = id ? fill(*id, volume, *had_begun) : id.error();
-      if (filled) {
-        done_[*id] = &volume;
-        // One that is over its quota could take no name for a volume within it, so those wait.
-        const auto lies_in_it = [&](const BackupVolume& one) {
-          return volume.path.empty() || one.path.starts_with(volume.path + "/");
-        };
-        if (has_several_ && std::ranges::none_of(volumes, lies_in_it))
-          AHEAD_TRY(set_as_in_backup(*id, volume));
+      const auto conclude =
+          std::bind_front(&ShareRestore::conclude, this, std::cref(volumes), std::cref(volume), id);
+      auto fill = id ? begin_to_fill(*id, volume, *had_begun) : id.error();
+      if (!fill || !*fill) {
+        AHEAD_TRY(conclude(fill ? Status() : fill.error()));
         continue;
       }
-      // An earlier run may have filled it, and been interrupted before it had done the rest.
-      if (id && (!has_several_ || volume.path.empty()) && filled.error().code == ENOTEMPTY) {
-        const auto is_restored = seems_restored(*id, volume);
-        AHEAD_TRY(is_restored);
-        if (*is_restored && !has_several_) AHEAD_TRY(name_volumes_in(volume));
-        if (*is_restored) AHEAD_TRY(set_as_in_backup(*id, volume));
-      }
-      if (volume.path.empty()) return filled.error();
-      const Error why{filled.error().code, "/" + volume.path + ": " + filled.error().message};
-      // What users have done in the place of one volume must not hold up the others.
-      const bool is_occupied = std::ranges::count(std::array{ENOTEMPTY, EEXIST, ENOTDIR}, why.code);
-      if (!has_several_ || !is_occupied) return why;
-      std::cerr << why.message << std::endl;
-      if (id && *id == volume_of(volume.root) && why.code == ENOTEMPTY)
-        std::cerr << "If it has survived, give --same " << uint32_t(*id) << " to keep it.\n";
-      passed_over.push_back(volume.path);
+      auto work = [this, own = std::move(**fill)](const std::stop_token& stop) mutable -> Status {
+        const auto names = own.run(stop);
+        AHEAD_TRY(names);
+        names_ += *names;
+        return {};
+      };
+      tasks.start(volume.path, std::move(work), conclude);
     }
+    AHEAD_TRY(tasks.await_all());
     AHEAD_TRY(retire_numbers(!arguments_.has("--volume")));
     // Not sooner, since a volume that holds a name is not empty, and its folders are pinned.
-    AHEAD_TRY(name_volumes_in(volumes.front(), passed_over));
+    AHEAD_TRY(name_volumes_in(volumes.front(), passed_over_));
     for (const auto& [id, volume] : done_) {
       if (id != VolumeId::root) AHEAD_TRY(set_as_in_backup(id, *volume));
     }
-    if (!passed_over.empty()) {
-      return Error{EEXIST, format_count(passed_over.size(), "volume") +
+    if (!passed_over_.empty()) {
+      return Error{EEXIST, format_count(passed_over_.size(), "volume") +
                                " could not be restored: clear the way, and run this again"};
     }
     if (has_several_) AHEAD_TRY(remove_marker());
@@ -102,10 +92,42 @@ class ShareRestore {
       return Error{EEXIST, format_count(survivors, "volume") +
                                " could not be restored, having survived. All the rest is done"};
     }
-    return names_;
+    return names_.load();
   }
 
  private:
+  // Fails unless the restore of the other volumes is to go on.
+  Status conclude(const std::vector<BackupVolume>& volumes, const BackupVolume& volume,
+                  const Result<VolumeId>& id, const Status& filled) {
+    if (filled) {
+      done_[*id] = &volume;
+      // One that is over its quota could take no name for a volume within it, so those wait.
+      const auto lies_in_it = [&](const BackupVolume& one) {
+        return volume.path.empty() || one.path.starts_with(volume.path + "/");
+      };
+      if (has_several_ && std::ranges::none_of(volumes, lies_in_it))
+        AHEAD_TRY(set_as_in_backup(*id, volume));
+      return {};
+    }
+    // An earlier run may have filled it, and been interrupted before it had done the rest.
+    if (id && (!has_several_ || volume.path.empty()) && filled.error().code == ENOTEMPTY) {
+      const auto is_restored = seems_restored(*id, volume);
+      AHEAD_TRY(is_restored);
+      if (*is_restored && !has_several_) AHEAD_TRY(name_volumes_in(volume));
+      if (*is_restored) AHEAD_TRY(set_as_in_backup(*id, volume));
+    }
+    if (volume.path.empty()) return filled.error();
+    const Error why{filled.error().code, "/" + volume.path + ": " + filled.error().message};
+    // What users have done in the place of one volume must not hold up the others.
+    const bool is_occupied = std::ranges::count(std::array{ENOTEMPTY, EEXIST, ENOTDIR}, why.code);
+    if (!has_several_ || !is_occupied) return why;
+    std::cerr << why.message << std::endl;
+    if (id && *id == volume_of(volume.root) && why.code == ENOTEMPTY)
+      std::cerr << "If it has survived, give --same " << uint32_t(*id) << " to keep it.\n";
+    passed_over_.push_back(volume.path);
+    return {};
+  }
+
   // One connection for the questions that come again with each volume. Its welcome() grows old, and
   // a batch needs a link of its own, whose stream has not been silent for hours.
   Result<client::DirectLink*> ask_root() const {
@@ -375,18 +397,6 @@ class ShareRestore {
                      : "the volume is not empty: move away what is in it, or give --path"};
   }
 
-  // What the backup has under a reserved name gets that name back, unless snapshots have taken it.
-  static Result<std::string> final_name(client::DirectLink& link, const std::string& reserved) {
-    if (reserved == kProgressFolder) return reserved;
-    for (int tries = 0;; tries++) {
-      const std::string name =
-          concat(reserved, tries > 0 ? ".old" : "", tries > 1 ? concat("-", tries) : "");
-      const auto occupant = look_up(link, link.welcome().root.ino, name);
-      AHEAD_TRY(occupant);
-      if (occupant->ino == Ino::none) return name;
-    }
-  }
-
   // The table takes them to the volumes that are not restored, whenever those are up.
   Status revoke_in_rest_of_share() {
     if (revoked_.empty() || std::exchange(has_revoked_, true)) return {};
@@ -481,12 +491,14 @@ class ShareRestore {
       if (found != piece.inodes.end()) saved = *found;
       return Status();
     };
-    AHEAD_TRY(backup_.read_tree(take));
+    AHEAD_TRY(backup_.read_volume(volume_of(volume.root), take));
     return saved;
   }
 
-  Status fill(VolumeId id, const BackupVolume& volume, bool had_begun) {
-    const auto opened = reach_as_administrator(arguments_, id);
+  // Empty if an earlier run has finished it.
+  Result<std::optional<VolumeFill>> begin_to_fill(VolumeId id, const BackupVolume& volume,
+                                                  bool had_begun) {
+    auto opened = reach_as_administrator(arguments_, id);
     AHEAD_TRY(opened);
     client::DirectLink& link = **opened;
     const auto progress = find_progress_folder(link, root_of(id));
@@ -494,7 +506,7 @@ class ShareRestore {
     if (*progress == Ino::none && had_begun && has_several_) {
       const auto is_done = has_been_finished(link.welcome().root, volume);
       AHEAD_TRY(is_done);
-      if (*is_done) return {};
+      if (*is_done) return std::optional<VolumeFill>();
       if (!check_empty(link))
         return Error{ENOTEMPTY,
                      "its root is closed, as during a restore: open it if the volume is whole, or "
@@ -505,51 +517,28 @@ class ShareRestore {
     const auto patience = arguments_.duration("--patience");
     AHEAD_TRY(patience);
     // One volume alone needs no other group, so it is not held up for long by one that is down.
-    const auto ghosts = ghosts_of_folders_in(
+    auto ghosts = ghosts_of_folders_in(
         arguments_, id,
         has_several_ ? *patience : std::min<Clock::duration>(*patience, std::chrono::seconds(5)));
     AHEAD_TRY(ghosts);
-    ResumableStream stream(link);
-    AHEAD_TRY(stream.begin(fingerprint_, *progress));
+    auto stream = std::make_unique<ResumableStream>(link);
+    AHEAD_TRY(stream->begin(backup_.fingerprint(), *progress));
     if (!had_begun) AHEAD_TRY(note_begun(id, volume));
     for (const Revoke& order : revoked_) AHEAD_TRY(link.ask(order));
     AHEAD_TRY(revoke_in_rest_of_share());
-    Restorer restorer(backup_, stream);
-    const auto attributes =
-        restorer.fill_root(root_of(id), volume, kReservedNames, *ghosts, lacking_);
-    AHEAD_TRY(attributes);
-    AHEAD_TRY(stream.save());
-
-    std::deque<std::string> names;  // a Mutation only points to its names
-    std::vector<Mutation> last;
-    for (const std::string& reserved : kReservedNames) {
-      const std::string& aside = names.emplace_back(restorer.set_aside(reserved));
-      const auto found = look_up(link, root_of(id), aside);
-      AHEAD_TRY(found);
-      if (found->ino == Ino::none) continue;
-      AHEAD_TRY(assign(names.emplace_back(), final_name(link, reserved)));
-      last.push_back({.verb = Verb::rename,
-                      .flags = Mutation::kNoReplace,
-                      .time = found->ctime,
-                      .folder = root_of(id),
-                      .name = aside,
-                      .to_folder = root_of(id),
-                      .to_name = names.back()});
-    }
-    last.push_back(*attributes);
-    AHEAD_TRY(stream.finish(last, id == VolumeId::root && has_several_ ? marker_ : ""));
-    names_ += restorer.names();
-    return {};
+    return std::optional(VolumeFill{backup_, volume, std::move(*opened), std::move(stream),
+                                    std::move(*ghosts), lacking_,
+                                    id == VolumeId::root && has_several_ ? marker_ : ""});
   }
 
   const Arguments& arguments_;
   const BackupChain& backup_;
   mutable std::unique_ptr<client::DirectLink> root_;
-  const Hash fingerprint_ = backup_.newest().fingerprint();
   const std::vector<Revoke> revoked_;
   const std::string marker_ = marker_for(backup_);
   bool has_several_ = false, has_revoked_ = false, has_told_of_settings_ = false;
-  uint64_t names_ = 0;
+  std::atomic<uint64_t> names_ = 0;
+  std::vector<std::string> passed_over_;
   std::map<VolumeId, const BackupVolume*> done_;
   std::vector<VolumeEntry> lacking_;  // that the share has, and the backup does not
 };

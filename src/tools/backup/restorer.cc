@@ -24,6 +24,8 @@ Mutation attributes_like(Ino ino, const Inode& old) {
 }  // namespace
 
 Status Restorer::make_tree(Ino folder, std::string_view name, const Inode& top) {
+  volume_ = volume_of(top.ino);
+  progress_.begin("restoring", {});
   AHEAD_TRY(read_xattrs());
   AHEAD_TRY(make_name(folder, name, top));
   return top.is_folder() ? make_all_below() : Status();
@@ -32,6 +34,8 @@ Status Restorer::make_tree(Ino folder, std::string_view name, const Inode& top) 
 Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
                                      std::span<const std::string> reserved, Ghosts ghosts,
                                      std::span<const VolumeEntry> others) {
+  volume_ = volume_of(volume.root);
+  progress_.begin(volume.path.empty() ? "restoring" : "restoring /" + volume.path, {});
   reserved_ = reserved;
   ghosts_ = std::move(ghosts);
   root_.ino = volume.root;
@@ -64,21 +68,20 @@ Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
 }
 
 std::string Restorer::set_aside(const std::string& name) const {
-  return concat(name, ".", to_hex(backup_.newest().fingerprint()).substr(0, 16));
+  return concat(name, ".", to_hex(backup_.fingerprint()).substr(0, 16));
 }
 
 Status Restorer::read_xattrs() {
-  progress_.begin("restoring", {});
   const auto take = [this](const BackupPiece& piece) {
     for (const XattrsOf& xattrs : piece.xattrs) xattrs_.emplace(xattrs.ino, xattrs.bytes);
     for (const ListsOf& of : piece.lists) lists_.emplace(of.ino, of.lists);
     return Status();
   };
-  return backup_.read_tree(take);
+  return backup_.read_volume(volume_, take);
 }
 
 Status Restorer::make_all_below() {
-  const Status made = backup_.read_tree(std::bind_front(&Restorer::make_names, this));
+  const Status made = backup_.read_volume(volume_, std::bind_front(&Restorer::make_names, this));
   progress_.end();
   AHEAD_TRY(made);
   AHEAD_TRY(make_missing_way());

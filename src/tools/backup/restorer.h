@@ -60,6 +60,7 @@ class Restorer {
 
   const BackupChain& backup_;
   MutationSink& sink_;
+  VolumeId volume_{};  // in the backup
   Progress progress_;
   std::unordered_map<Ino, std::string> xattrs_;
   std::unordered_map<Ino, AccessLists> lists_;

@@ -77,7 +77,7 @@ def test_a_backup_goes_on_through_a_failover_at_any_step(lab):
         client.run("for i in {1..4}; do head -c 300K /dev/urandom >>$i; echo $RANDOM >small$i; done", cwd="chip")
         picture = client.run(PICTURE, cwd="chip").output
         partial = lab.scratch / f"{write}.partial"
-        backup = subprocess.Popen(["strace", "-P", partial, "-e", "trace=write", "-e", f"inject=write:signal=STOP:when={write}",
+        backup = subprocess.Popen(["strace", "-f", "-P", partial, "-e", "trace=write", "-e", f"inject=write:signal=STOP:when={write}",
                                    BIN / "ahead", "backup", lab.folder, lab.scratch / str(write), "--since", lab.scratch / "full"],
                                   stderr=subprocess.PIPE, text=True, start_new_session=True)
         try:

@@ -152,7 +152,7 @@ def test_clones_backups_imports_and_exports_keep_lists_and_inherit_none(lab, exp
     ahead(f"restore {lab.folder} {backup} --path into/tree --to into/restored")
     for copy in into / "tree", into / "clone", into / "restored", lab.scratch / "out/tree":
         assert local(DESCRIBE, copy).output == expected, copy
-    assert backup.read_bytes().startswith(b"AheadFS backup, format 3\n")  # which an older release refuses
+    assert backup.read_bytes().startswith(b"AheadFS backup, format 4\n")  # which a release without lists refuses
     with Lab() as new:
         ahead(f"restore {new.folder} {backup}")
         ahead(f"fsck {new.folder}")
