@@ -4,3 +4,6 @@ SECTIONS {
   .data.rel.ro (READONLY) : { *(.data.rel.ro*) *(.got) *(.got.plt) }
   .dynamic (READONLY) : { KEEP(*(.dynamic)) }
 } INSERT AFTER .rodata;
+
+/* The seccomp filter would trap the system calls of any code beyond this: see syscalls/filter.cc. */
+ASSERT(SIZEOF(.text) < 0x1f0000, "the runtime's code must fit in one huge page")

@@ -43,13 +43,13 @@ class Filter {
     add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, count, 0));
   }
 
-  // The runtime's own calls come from its first mebibyte.
+  // The runtime's own calls come from its first huge page, which layout.ld checks.
   void trap_unless_from_runtime() {
     const auto start = reinterpret_cast<uint64_t>(__executable_start);
     load(offsetof(seccomp_data, instruction_pointer) + 4);
     when(start >> 32, 4);
     load(offsetof(seccomp_data, instruction_pointer));
-    keep_bits(~uint32_t{kMiB - 1});
+    keep_bits(~uint32_t{kHugePage - 1});
     when(static_cast<uint32_t>(start), 1);
     give(SECCOMP_RET_ALLOW);
     give(SECCOMP_RET_TRAP);
