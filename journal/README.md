@@ -50,7 +50,8 @@ three entries below are the place to start.
 | [process-identity](process-identity.md) | How does a process keep its pid, for its job and for outsiders, when a rollback replaces it? |
 | [borrowed-mappings](borrowed-mappings.md) | How can a process with a writable shared mapping run ahead? |
 | [beyond-checkpoints](beyond-checkpoints.md) | Which processes get no checkpoint, why, and when is a wait better than a fork? |
-| [own-connections](own-connections.md) | How much of a TCP connection within a job can be undone, and why not its connect? |
+| [own-connections](own-connections.md) | How much of a TCP connection within a job can be undone, and how is its connect? |
+| [system-v](system-v.md) | How can fakeroot run ahead, when anybody can reach its queues and its semaphore? |
 | [fewer-turns-on-local-disk](fewer-turns-on-local-disk.md) | How does a job get a `/tmp` of its own without a mount, and why is a JVM refused its counters? |
 | [large-processes](large-processes.md) | How does a process that is larger than the cap run ahead? |
 | [shared-memory](shared-memory.md) | How do processes that share memory run ahead, and go back, together? |

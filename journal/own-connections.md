@@ -31,12 +31,33 @@ A test that runs random steps on a connection, in a job and on local disk, found
 - An accept returned a kernel socket while its peer's bytes were still on their way there. It now waits for them.
 - A listener was closed before the supervisor sent a queued client's bytes. The send failed, and took the client's `ECONNRESET` with it. The supervisor now looks first.
 
-## What is left: the connect and the accept still wait
+## The connect and the accept
 
-Each waits for its own process's guesses, so a worker that calls once for each change to the share pays a round trip a call: 7.4 s of waits in the second row, shared among five processes. We designed three ways round that, and built none.
+Each still waited for its own process's guesses, so a worker that called once for each change to the share paid a round trip a call: 7.4 s of waits in the second row, shared among five processes. We designed three ways round that, and built none of them.
 
 | Option | Why not |
 |---|---|
 | Queue the connection in the job's memory, and connect for real only when it turns real | An accepted connection turns real often, as at 64 KiB. Its real ends can be made only through the listener's queue, where an outsider may be ahead. That outsider then needs a second queue, which cannot be given back if the listener is handed over. [Three attempts](bugs/queued-connection-that-turned-real.md) failed there |
 | Connect and accept for real at once, and undo by `connect(AF_UNSPEC)` | An undone connect stays in the kernel's queue and makes the listener readable. Removing it takes an accept, which may take an outsider's connection instead |
 | Mirror: the supervisor connects and accepts for real as each step is confirmed, and an outsider who has got ahead is a failed effect | The most promising. It still needs the second queue for the instant between its check of the queue and its connect. The listener must also become a member of the job's own `epoll` sets, or each event there waits. We estimate 500 lines, and a simulator with sockets |
+
+What we built later is a fourth: **the connecting process also accepts.** Under the job's lock it connects for real, and takes the far end at once from the supervisor's copy of the listener. The queue is then in the job's memory, and both real ends exist from the start.
+
+| Difficulty | Answer |
+|---|---|
+| An undone connect | Nothing of it is in the kernel's queue. Its socket must be younger than the last checkpoint, so the rollback closes it. Otherwise the call waits first |
+| An accepted connection turns real | In place, as before. It needs no listener |
+| An outsider is ahead in the kernel's queue | The job's connect then goes there too, and waits. The job's queue is served first, so the order holds |
+| An outsider comes between the check and the accept | The queue's length tells, before anything is accepted. The job resets its own connection, the listener turns real, and the next accept drops that one |
+| The listener turns real with a queue | The supervisor connects each socket again from its own port, with the backlog raised meanwhile. That is where the three attempts failed, and their tests pass. It has all the descriptors already, and TCP has no credentials |
+| `epoll` | The listener is a channel, so it is an interest like a pipe. With `EPOLLET` the first outsider turns it real |
+
+Making the connection was not enough. Python's `settimeout` before the connect, `TCP_NODELAY` after it and `SO_ERROR` each waited too.
+
+| Flow | Before | After | Local |
+|---|---|---|---|
+| A package of 40 files under `fakeroot-tcp`, where each command connects once | About half of 21 s | 0.7 s | 0.14 s |
+
+**Our wrong guess** was that the order between the two queues needed no care. A client with a timeout goes to the kernel's queue, and if the listener then turned real, older connections were put behind it. Such a client now waits for the job's queue to empty. An outsider's connection can still overtake in that way.
+
+The connections of a listener that has turned real are the kernel's, bytes and all. Before, their bytes stayed in the job.

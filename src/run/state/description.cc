@@ -68,11 +68,12 @@ Record& Description::hold(Process& actor, Process& holder) {
   return record;
 }
 
-void Description::edit(Process& actor, uint64_t& setting, uint64_t value) {
+Record& Description::edit(Process& actor, uint64_t& setting, uint64_t value) {
   Edit& record = record_use<Edit>(*this, actor);
   record.setting = &setting;
   record.before = std::exchange(setting, value);
   moved.supersede(record);
+  return record;
 }
 
 void Description::release(Process& actor, Process& holder) {
@@ -90,7 +91,7 @@ void Description::release(Process& actor, Process& holder) {
   remove_holder(holder);
   if (holders > 0) return;
   job().journal.charge(record, bytes_kept_for(*this));
-  if (tcp.listens_at) give_up_queue_of(*this);
+  if (pipe && pipe->kind == Pipe::Kind::listener) pipe->give_up_queue();
   const bool is_unseen = pipe && pipe->is_connection() && pipe->close_connection();
   // The kernel keeps it open for as long as any checkpoint of any earlier holder has it.
   if (has_kernel_lock || (has_outside_peer && !is_unseen)) record_visible_close(actor);
@@ -175,7 +176,7 @@ void Description::remove_holder(Process& holder) {
 
 void sweep_descriptions() {
   for (Description& description : job().unheld) {
-    if (description.frozen_after ||
+    if (description.frozen_after || description.is_queued ||
         (description.holders == 0 && job().mount_writers.lists(description)) ||
         (description.holders == 0 && description.last_use > job().journal.released))
       continue;
@@ -193,6 +194,7 @@ void sweep_descriptions() {
       job().lost_stores.hear();
       job().overlay.unmap(description.mapped);
     }
+    if (description.system_v) job().system_v.destroy(*description.system_v);
     if (description.region) job().regions.end(*description.region);
     // It was lent for a lock that has been undone, or its last holder was killed in a hand-over.
     if ((description.is_lent || description.is_kernel_file) && description.kernel_fd >= 0)

@@ -12,6 +12,7 @@ struct Hold;
 struct LocalChange;
 class Pipe;
 struct Region;
+struct SystemVStep;
 
 // An open file description that several descriptors share. The kernel's own would be shared with
 // checkpoints too, so the offset and flags are kept here, where they can be undone.
@@ -35,6 +36,7 @@ struct Description {
   void join(Process& holder) REQUIRES_JOB_LOCK;
   // Since its hand-over, a lock of the open file is the kernel's to take.
   bool has_given_up_locks() const { return is_kernel_file && locked == Ino::none; }
+  bool is_open() const { return holders > 0 || is_queued; }
   bool is_held_by(const Process& process) const;
   void release(Process& actor, Process& holder) REQUIRES_JOB_LOCK;
   // One more holder, with a record.
@@ -43,7 +45,7 @@ struct Description {
   void move(Process& actor, State to) REQUIRES_JOB_LOCK;
   // Changes a setting that lives as long as the description, such as an option of its socket. The
   // process must have observed `moved`.
-  void edit(Process& actor, uint64_t& setting, uint64_t value) REQUIRES_JOB_LOCK;
+  Record& edit(Process& actor, uint64_t& setting, uint64_t value) REQUIRES_JOB_LOCK;
 
   // These leave no record.
   // The supervisor has a `kernel_fd` for it, or is about to.
@@ -82,10 +84,12 @@ struct Description {
     process_locks,
     region,
     mount_writers,  // see run/state/mount_writers.h
+    system_v,
   } role{};
   ShareMount::Id written_mount{};
   Region* region = nullptr;
   Pipe* pipe = nullptr;
+  SystemVStep* system_v = nullptr;
   Description* next_end = nullptr;  // of its FIFO or its terminal
   Ino mapped{};
   Ino locked{};  // its locks on this file end with its last holder
@@ -101,7 +105,7 @@ struct Description {
   std::atomic<int> kernel_fd = -1;  // the supervisor's, from the open to the close
   bool is_counted = false;          // among the SupervisorFiles
   LocalChange* closing = nullptr;
-  bool is_lent = false;           // a holder has sent the supervisor `kernel_fd`, to lock it with
+  bool is_lent = false;  // a holder has sent the supervisor `kernel_fd`, to lock or accept with
   bool has_public_lock = false;   // outsiders could meet the local locks that it owns
   bool was_held_jointly = false;  // its last holder was not the only one with a close to undo
   // Its local locks may outlast our closing it, in a mapping or in a process outside the job.
@@ -110,6 +114,9 @@ struct Description {
   bool has_outside_peer = false;
   bool is_bound_on_share = false;  // a socket, which nobody can reach once that mount has ended
   TcpSocket tcp;
+  // The far end of a connection that awaits its accept, and is open though nobody holds it. A word,
+  // for edit().
+  uint64_t is_queued = false;
   // Of a file that a process outside the job shares: see run/runtime/syscalls/hand_over.h.
   Position frozen_after = 0;  // its last use; not 0 while the supervisor has it to hand over
   std::atomic<bool> is_kernel_file = false;  // `kernel_fd` has the offset

@@ -28,6 +28,7 @@
 #include "run/state/store_log.h"
 #include "run/state/streams.h"
 #include "run/state/supervisor_files.h"
+#include "run/state/system_v.h"
 #include "run/state/unlisted_names.h"
 #include "run/state/warned_facts.h"
 #include "wire/local/cache_layout.h"
@@ -256,6 +257,7 @@ struct Job {
   List<Poller> pollers;
   List<Pipe> channels;  // FIFOs, terminals, and whatever the supervisor has been asked to turn real
   FifoHistory fifos;
+  SystemV system_v;
   std::atomic<bool> has_guessed_foreground;  // of one of its own terminals
   std::atomic<bool> has_changed_signalfd;    // so the mask in its Descriptor may be out of date
   std::atomic<bool> has_run_out_of_signals;  // see send_runtime_signal()

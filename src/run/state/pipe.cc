@@ -57,25 +57,6 @@ void Pipe::join(Description& one, Description& other, const Socket& socket) {
   there.capacity = back.capacity = kind == Kind::stream ? kSocketPairBytes : kPipeBytes;
 }
 
-Pipe& Pipe::connect(Description& end, const Socket& socket) {
-  Pipe &back = make(Kind::stream), &there = make(Kind::stream);
-  back.partner = &there, there.partner = end.pipe = &back;
-  back.reader_ = there.writer_ = &end;
-  back.socket = &(job().heap.make<Socket>() = socket);
-  there.socket = &(job().heap.make<Socket>() = socket);
-  std::swap(there.socket->near, there.socket->far);
-  back.is_unaccepted_ = there.is_unaccepted_ = true;
-  return back;
-}
-
-// Nothing that the connecting end can see changes, so it does not come to depend on the accept.
-void Pipe::accept(Description& end) {
-  AHEAD_CHECK(awaits_accept());
-  end.pipe = partner;
-  writer_ = partner->reader_ = &end;
-  is_unaccepted_ = partner->is_unaccepted_ = false;
-}
-
 void Pipe::leave_to_kernel() {
   if (nature == Nature::ours) begin_turning_real();
 }
@@ -92,22 +73,9 @@ void Pipe::note_order_of_ends() {
 bool Pipe::close_connection() {
   if (nature != Nature::ours) return false;
   note_order_of_ends();
-  // Unread bytes make it a reset, and only the kernel's queue can keep what nobody has open.
-  if (unread_ > 0 || is_unaccepted_) return begin_turning_real(), false;
-  bool has_listener = false;
-  job().processes.for_each([&](const Process& holder) {
-    for (const Hold& hold : holder.holds) {
-      has_listener |=
-          hold.description->tcp.listens_at && hold.description->opened_at == socket->listener;
-    }
-  });
-  return has_listener;
-}
-
-void give_up_queue_of(const Description& listener) {
-  for (Pipe& pipe : job().channels) {
-    if (pipe.awaits_accept() && pipe.socket->listener == listener.opened_at) pipe.leave_to_kernel();
-  }
+  // Unread bytes make it a reset.
+  if (unread_ > 0) return begin_turning_real(), false;
+  return find_listener() != nullptr;
 }
 
 void Pipe::make_terminal(Description& master, const Terminal& terminal) {
@@ -149,7 +117,7 @@ Description* Pipe::open_end(bool writes) const {
   const std::optional<Description*> ends = many_ends(writes);
   if (!ends) {
     Description* end = writes ? writer_ : reader_;
-    return end && end->holders > 0 ? end : nullptr;
+    return end && end->is_open() ? end : nullptr;
   }
   Description* end = *ends;
   while (end && !(end->holders > 0 && is_on_side(*end, writes))) end = end->next_end;

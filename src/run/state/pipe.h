@@ -14,8 +14,8 @@
 //              supervisor/output/channels.h.
 //
 // A channel that has an address is the kernel's from the start, since its queue and its names could
-// not be made again later. Only a FIFO in $TMPDIR is not, and the bytes of a TCP connection within
-// the job.
+// not be made again later. Only a FIFO in $TMPDIR is not, and a TCP listener with the connections
+// that the job makes to it.
 #pragma once
 
 #include <span>
@@ -53,6 +53,7 @@ class Pipe {
     terminal,  // the input or the output of a pseudo-terminal
     stream,    // one direction of a socket pair
     messages,  // the same, with a MessageHeader before each write
+    listener,  // of TCP. It has a queue of connections, and no bytes.
     // And these are replaced.
     pipe,
     fifo,
@@ -80,13 +81,23 @@ class Pipe {
   static Pipe& make(Kind kind) REQUIRES_JOB_LOCK;
   // The two ends of a socket pair. Each end's `pipe` is the one that it reads.
   static void join(Description& one, Description& other, const Socket& socket) REQUIRES_JOB_LOCK;
-  // The connecting end of a TCP connection, whose pipe this returns. The other end counts as open
-  // until accept() gives it a Description.
-  static Pipe& connect(Description& end, const Socket& socket) REQUIRES_JOB_LOCK;
-  // These are for the pipe that the connecting end reads.
-  bool awaits_accept() const { return nature == Nature::ours && is_unaccepted_ && reader_; }
-  void accept(Description& end) REQUIRES_JOB_LOCK;
+  static void listen(Description& end, const Socket& socket) REQUIRES_JOB_LOCK;
+  // These are for a listener. Each connection is known by the pipe that its connecting end reads,
+  // and that pipe's writer is the far end.
+  Pipe& add_connection(Process& actor, Description& near, Socket socket) REQUIRES_JOB_LOCK;
+  bool is_in_queue(const Pipe& connection) const;
+  Pipe* first_queued() const REQUIRES_JOB_LOCK;
+  uint32_t count_queued() const REQUIRES_JOB_LOCK;
+  // Which connection is the first, if any.
+  [[nodiscard]] bool observe_queue(Process& observer) REQUIRES_JOB_LOCK;
+  void accept(Process& actor, Process& holder, Description& far, int flags) REQUIRES_JOB_LOCK;
+  // Those connections turn real, since the job may never accept them now.
+  void give_up_queue() REQUIRES_JOB_LOCK;
   bool is_connection() const { return socket && socket->listener != 0; }
+  // Null once that has been closed.
+  Pipe* find_listener() const REQUIRES_JOB_LOCK;
+  // It is so new in its queue that waiting for its accept beats turning its listener real.
+  bool may_soon_be_accepted() const;
   // These are for either pipe of a connection.
   void leave_to_kernel() REQUIRES_JOB_LOCK;
   // The end that reads this one has been closed or shut down, so the kernel would have sent a FIN.
@@ -112,12 +123,8 @@ class Pipe {
   Description* writer() const { return writer_; }
   Description* more_ends() const { return more_ends_; }
 
-  bool has_readers() const {
-    return is_unaccepted_ ? !reader_ || reader_->holders : open_end(false) != nullptr;
-  }
-  bool has_writers() const {
-    return is_unaccepted_ ? !writer_ || writer_->holders : open_end(true) != nullptr;
-  }
+  bool has_readers() const { return open_end(false) != nullptr; }
+  bool has_writers() const { return open_end(true) != nullptr; }
   // A reader that finds it empty is at its end.
   bool has_ended() const;
   // A writer gets EPIPE, or whatever the kernel has for that.
@@ -248,8 +255,7 @@ class Pipe {
   uint64_t unread_ = 0;
   uint64_t written_ = 0;
   Position frozen_at_ = 0;
-  bool is_unaccepted_ = false;  // so its missing end is yet to come
-  uint64_t retired_ = 0;        // of the bytes_taken(), those whose reads have been released
+  uint64_t retired_ = 0;  // of the bytes_taken(), those whose reads have been released
   WriterStamp reads_;
   // The last observe_room() that had to look at `reads_`.
   struct {
@@ -262,8 +268,6 @@ class Pipe {
   uint32_t times_kept_ = 0;
 };
 
-// Its queued connections turn real, since the job may never accept them now.
-void give_up_queue_of(const Description& listener) REQUIRES_JOB_LOCK;
 // Wakes the threads that poll any of the pipes with these bits.
 void wake_pollers(uint64_t bits) REQUIRES_JOB_LOCK;
 // The input of the terminal whose slave has this device number, or null.

@@ -19,10 +19,8 @@ struct TcpSocket {
   Freedom freedom{};
   bool has_large_buffer = false;
 
-  // Of a listener.
-  uint16_t listens_at = 0;    // the port, as the network has it
-  uint16_t connects_due = 0;  // how many of the job's connects to it are under way
-  uint32_t write_offs = 0;    // how often an accept has given up waiting for those
+  // Of a listener: the port of a connection in the kernel's queue that the job has taken back.
+  uint16_t abandoned_port = 0;
 };
 
 }  // namespace ahead::run

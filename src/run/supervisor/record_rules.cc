@@ -135,7 +135,11 @@ struct Rules<Move> {
 // Whoever has edited the setting since depends on this, and has been cancelled first.
 template <>
 struct Rules<Edit> {
-  static void cancel(Edit& edit) { *edit.setting = edit.before; }
+  static void cancel(Edit& edit) REQUIRES_JOB_LOCK {
+    *edit.setting = edit.before;
+    // A connection is back in its queue.
+    if (edit.setting == &edit.description->is_queued) wake_pollers(~uint64_t{0});
+  }
   static constexpr Nothing add_history{}, undo{}, redo{}, confirm{}, retire{};
 };
 

@@ -59,9 +59,9 @@ os.write(witness, receive()); open("heard", "w").close(); os.wait()'""")
     assert witness.read_text() == ""
     assert not {"a pipe that the kernel must know", "opening a FIFO or device", "splice"} & set(stale.heal().stats["waits"])
     assert witness.read_text() == f"{NEW}\n"
-    # A connection is the kernel's, so the sender waits, and the receiver has nothing to take back.
+    # A Unix connection is the kernel's, so the sender waits, and the receiver has nothing to take back.
     rolled_back = stale.job.stats["processes_rolled_back"]
-    assert rolled_back == 1 if kind in ("unix", "tcp") else rolled_back >= 2
+    assert rolled_back == 1 if kind == "unix" else rolled_back >= 2
 
 
 def test_a_connection_that_came_of_a_wrong_guess_is_never_accepted(lab):

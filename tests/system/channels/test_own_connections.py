@@ -1,9 +1,11 @@
 """A connection to the job's own listener is a channel from its connect to its close: see runtime/syscalls/own_connections.h."""
 import shlex
+import socket
+import subprocess
 
 import pytest
 from harness import PYTHON, local
-from harness.stale import NEW, OLD, Stale
+from harness.stale import NEW, OLD, Stale, await_rest
 
 START = """import os, random, select, socket, subprocess, threading
 def attempt(call, *given):
@@ -67,4 +69,106 @@ for step in range(20):
                                   " stdin=listener)"], ids=["closed", "shut down", "handed over"])
 def test_bytes_that_await_an_accept_go_where_their_listener_goes(lab, then):
     script = python(f"near.send(b'early'), os.utime('.'), {then}; print(attempt(near.recv, 9))")
+    assert lab.client("client", "5ms").run(script, timeout=60).output == local(script, lab.scratch).output
+
+
+def test_connects_and_accepts_go_ahead_with_the_link_cut_and_are_undone(lab):
+    """P360. The server must never learn of the connections of the wrong guess."""
+    stale = Stale(lab, python(f"""listener.accept(); print("ready", flush=True), input()
+if os.fork() == 0:
+    seen = []
+    while seen[-1:] != ["end"]:
+        with listener.accept()[0] as far:
+            far.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1), seen.append(far.recv(99).decode()), far.send(b"!")
+    print(len(seen), sorted(set(seen)), flush=True), os._exit(0)
+word = open("header").read().strip()
+for step, text in enumerate([word] * 20 + ["end"]):
+    with socket.create_connection(listener.getsockname(), timeout=[None, 50][step % 2]) as end:
+        end.send(text.encode()), end.recv(1), os.mkdir(f"{{word}}{{step}}")
+while word == "{OLD}": pass
+os.wait(), listener.setblocking(False), print(attempt(listener.accept))"""), spinning=1)
+    assert stale.heal().output == f"21 ['end', '{NEW}']\n11\n"
+
+
+@pytest.mark.parametrize("then", ["None", "listener.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8))"],
+                         ids=["stays the job's", "turns real"])
+def test_connections_that_a_wrong_guess_has_accepted_are_in_the_queue_again(lab, then):
+    """P360. With the ports that they had, and without the option that the wrong guess has set."""
+    stale = Stale(lab, python(f"""ends = [near, socket.create_connection(listener.getsockname())]
+for number, end in enumerate(ends): end.send(b"%d" % number)
+print("ready", flush=True), input()
+if "{OLD}" in open("header").read():
+    for far, _ in [listener.accept(), listener.accept()]:
+        far.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1), far.recv(1), far.send(b"wrong"), far.close()
+    while True: pass
+{then}
+for end, (far, address) in zip(ends, [listener.accept(), listener.accept()]):
+    far.send(far.recv(9))
+    print(end.recv(9), address == end.getsockname(), far.getsockopt(socket.SOL_TCP, socket.TCP_NODELAY))"""), spinning=1)
+    assert stale.heal().output == "b'0' True 0\nb'1' True 0\n"
+
+
+AWAIT_CLIENT = {"accept": "None", "select": "select.select([listener], [], [])",
+                "edges": "listener.setblocking(False), waiting.register(listener, select.EPOLLIN | select.EPOLLET), "
+                         "waiting.poll(), waiting.unregister(listener)"}
+
+
+@pytest.mark.parametrize("way", AWAIT_CLIENT)
+def test_outsiders_and_the_job_share_a_listener_in_the_order_of_their_connects(lab, way):
+    job = lab.client("client", "5ms").start(python(f"""waiting = select.epoll()
+def take(): return (({AWAIT_CLIENT[way]}), listener.accept()[0].recv(9))[1]
+near.send(b"first"), print(listener.getsockname()[1], flush=True), input()
+(third := socket.create_connection(listener.getsockname())).send(b"third")
+print([listener.accept()[0].recv(9) for _ in range(3)], flush=True), print(take())"""), stdin=subprocess.PIPE)
+    address = ("127.0.0.1", int(job.read_line()))
+    with socket.create_connection(address) as second:
+        second.send(b"second"), job.tell()
+        assert job.read_line() == "[b'first', b'second', b'third']\n"
+    await_rest(job)
+    with socket.create_connection(address) as last:
+        last.send(b"last")
+        assert job.read_line() == "b'last'\n"
+    job.finish()
+
+
+@pytest.mark.parametrize("chaos", ["0", "20"])
+def test_each_client_is_accepted_once_while_outsiders_connect_too(lab, chaos):
+    job = lab.client("client", "5ms").start(python("""listener.accept(), print(listener.getsockname()[1], flush=True)
+for worker in range(3):
+    if os.fork() == 0:
+        for step in range(40):
+            with socket.create_connection(listener.getsockname()) as end:
+                end.send(b"%d %d" % (worker, step)), end.recv(1), os.mkdir(f"{worker}-{step}")
+        os._exit(0)
+seen = []
+for _ in range(160):
+    with listener.accept()[0] as far: seen.append(far.recv(9)), far.send(b"!")
+print(len(set(seen) - {b""}), [os.wait()[1] for _ in range(3)])"""), "--chaos", chaos)
+    address = ("127.0.0.1", int(job.read_line()))
+    for step in range(40):
+        with socket.create_connection(address) as end:
+            end.send(b"out %d" % step), end.recv(1)
+    assert job.finish(timeout=120).output.endswith("160 [0, 0, 0]\n")
+
+
+def test_an_outsider_who_hears_that_a_listener_is_closed_is_refused(lab):
+    job = lab.client("client", "20ms").start(python("""port = listener.getsockname()[1]
+os.mkdir("first"), listener.close(), print(port, flush=True), input()"""), stdin=subprocess.PIPE)
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection(("127.0.0.1", int(job.read_line())))
+    job.tell(), job.finish()
+
+
+def test_addresses_errors_and_a_full_queue_are_the_kernels(lab):
+    script = python("""V4, V6 = socket.AF_INET, socket.AF_INET6
+kinds = [(V4, "", 0), (V4, "127.0.0.2", 0)] + [(V6, "::", 0), (V6, "::", 1)] * socket.has_dualstack_ipv6()
+for family, bound, only in kinds:
+    one = socket.create_server((bound, 0), family=family, dualstack_ipv6=family == socket.AF_INET6 and not only)
+    one.setblocking(False)
+    for host in ["127.0.0.1", "127.0.0.2", "0.0.0.0", "::1", "::", "::ffff:127.0.0.1"]:
+        end = attempt(socket.create_connection, (host, one.getsockname()[1])); far = attempt(one.accept); os.utime(".")
+        print(host, (end, far) if type(end) is int else (far[1] == far[0].getpeername(), far[0].getsockname()[0], far[1][0]))
+print(attempt(near.connect, listener.getsockname()), attempt(one.recv, 1), attempt(one.getpeername))
+small = socket.create_server(("127.0.0.1", 0), backlog=1); ends = [socket.socket() for _ in range(3)]
+for end in ends: end.setblocking(False), print(end.connect_ex(small.getsockname()), len(select.select([], [end], [], 0.2)[1]))""")
     assert lab.client("client", "5ms").run(script, timeout=60).output == local(script, lab.scratch).output

@@ -229,15 +229,24 @@ long admit_supervisor_file() {
                           : -ENFILE;
 }
 
+static long try_to_deliver(const Delivery& delivery, int fd) REQUIRES_JOB_LOCK {
+  job().wakeups.supervisor = true;
+  const long sent = send_to_supervisor(delivery, fd);
+  return sent == -EAGAIN ? need_progress("too many local files with held changes") : sent;
+}
+
 long deliver_to_supervisor(const Delivery& delivery, int fd) {
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    job().wakeups.supervisor = true;
-    const long sent = send_to_supervisor(delivery, fd);
-    return sent == -EAGAIN ? need_progress("too many local files with held changes") : sent;
-  });
+  return with_job_lock([&]() REQUIRES_JOB_LOCK { return try_to_deliver(delivery, fd); });
 }
 
 long fetch_description(Description& description) {
+  DescriptorFetch fetch;
+  AHEAD_PASS(fetch.prepare());
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return fetch.ask(description); }));
+  return fetch.take();
+}
+
+long DescriptorFetch::prepare() {
   int ends[2];
   const auto make_pair = [&] {
     return sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends);
@@ -249,15 +258,21 @@ long fetch_description(Description& description) {
   } else {
     AHEAD_PASS(made);
   }
-  const OwnedFd ours(ends[0]);
-  OwnedFd theirs(ends[1]);
-  AHEAD_PASS(std::min(ends[0], ends[1]));
-  AHEAD_PASS(deliver_to_supervisor({.wanted = &description}, ends[1]));
-  theirs.reset(-1);
+  ours_.reset(ends[0]), theirs_.reset(ends[1]);
+  return std::min({ends[0], ends[1], 0});
+}
+
+long DescriptorFetch::ask(Description& description) {
+  return try_to_deliver({.wanted = &description}, static_cast<int>(theirs_.get()));
+}
+
+long DescriptorFetch::take() {
+  theirs_.reset(-1);
+  const auto socket = static_cast<int>(ours_.get());
   char byte;
-  if (!is_borrowed(ends[0])) return receive_descriptor(ends[0], &byte, sizeof byte);
+  if (!is_borrowed(socket)) return receive_descriptor(socket, &byte, sizeof byte);
   const SpareNumbers numbers;
-  return SpareNumbers::keep(receive_descriptor(ends[0], &byte, sizeof byte));
+  return SpareNumbers::keep(receive_descriptor(socket, &byte, sizeof byte));
 }
 
 long observe_state(Description& description) {

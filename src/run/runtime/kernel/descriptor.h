@@ -173,6 +173,17 @@ long admit_supervisor_file() REQUIRES_JOB_LOCK;
 long deliver_to_supervisor(const Delivery& delivery, int fd);
 // Returns a new descriptor for the supervisor's Description::kernel_fd, as open_own() does.
 long fetch_description(Description& description);
+// The same in steps, for one who asks in the same attempt in which it finds the description.
+class DescriptorFetch {
+ public:
+  long prepare();
+  // It may need something, and so must come before the attempt changes anything.
+  long ask(Description& description) REQUIRES_JOB_LOCK;
+  long take();
+
+ private:
+  OwnedFd ours_{-1}, theirs_{-1};
+};
 // Before using its offset.
 long observe_state(Description& description) REQUIRES_JOB_LOCK;
 // The offset; an append leaves Description::kAtEnd.

@@ -117,6 +117,7 @@ struct SpawnInheritedState : ExecPersistentState {
   bool borrows_memory;             // a vfork child
   CloneObstacle unclonable;        // it has something that a clone would not get right
   bool has_system_v_memory;        // which is in no table, and is never protected
+  ElidedSection section;           // see syscalls/semaphores.h
   bool leaves_at_exec;             // see kInsideJobCall
   MappingTable* mappings;          // null until it has one: see mm/table.h
   MappingTable* parents_mappings;  // in a vfork child

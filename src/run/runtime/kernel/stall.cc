@@ -103,7 +103,8 @@ bool is_slow(const SyscallArgs& call) {
 bool is_never_restarted(const SyscallArgs& call) {
   constexpr long kPolls[] = {SYS_poll,       SYS_ppoll,       SYS_select,      SYS_pselect6,
                              SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2};
-  constexpr long kSleeps[] = {SYS_pause, SYS_nanosleep, SYS_clock_nanosleep, SYS_rt_sigtimedwait};
+  constexpr long kSleeps[] = {SYS_pause,  SYS_nanosleep, SYS_clock_nanosleep, SYS_rt_sigtimedwait,
+                              SYS_msgrcv, SYS_semop,     SYS_semtimedop};
   return std::ranges::count(kPolls, call.number) + std::ranges::count(kSleeps, call.number) > 0;
 }
 

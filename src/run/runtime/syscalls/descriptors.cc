@@ -15,6 +15,7 @@
 #include "run/runtime/syscalls/locks.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/open.h"
+#include "run/runtime/syscalls/own_connections.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/process_ids.h"
@@ -266,7 +267,9 @@ long FileOps::set_flags(int fd, int flags) const {
   if (file.holds_output && flags == (now | O_APPEND) && !is_committed()) {
     if (const long held = hold_append_mode(fd, file); held != kMustWait) return held;
   }
-  AHEAD_PASS(pass(syscall_args(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl"));
+  const SyscallArgs call = syscall_args(SYS_fcntl, fd, F_SETFL, flags);
+  if (file.shared && is_unseen_socket(fd)) return call_now(call);
+  AHEAD_PASS(pass(call, "", "fcntl"));
   if (file.kind == Kind::inherited)
     file.own.flags = (file.own.flags & ~O_APPEND) | (flags & O_APPEND);
   return 0;

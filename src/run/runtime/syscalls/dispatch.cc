@@ -14,6 +14,7 @@
 #include "run/runtime/syscalls/moved_watches.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/semaphores.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/syscalls/zombies.h"
@@ -50,6 +51,8 @@ long apply_rule(const SyscallArgs& call) {
     return 0;
   }
   if (call.number == kInnerAccountCall) return sys_inner_account(call.arguments[0]);
+  if (program().section.id && !stays_in_section(call)) [[unlikely]]
+    AHEAD_PASS(leave_section());
   const Rule* rule = rule_for(call.number);
   if (!rule) program().note_untracked_state();
   if (!rule) return call.number >= kFirstX32Call ? -ENOSYS : pass(call, "", "another system call");

@@ -241,6 +241,13 @@ void note_new_socket(int fd) {
     descriptor(fd).shared->tcp.freedom = Freedom::imitation;
 }
 
+void inherit_freedom(int listener, int fd) {
+  const JobLock lock;
+  Description *parent = descriptor(listener).shared, *accepted = descriptor(fd).shared;
+  if (parent && accepted)
+    accepted->tcp.freedom = std::min(parent->tcp.freedom, Freedom::read_ahead);
+}
+
 TcpSocket::Freedom freedom_with_option(int level, int name) {
   const auto is_one_of = [&](int their_level, std::initializer_list<int> names) {
     return level == their_level && std::ranges::count(names, name) > 0;
@@ -260,7 +267,6 @@ void limit_socket(int fd, TcpSocket::Freedom most) {
   if (!socket || socket->tcp.freedom <= most) return;
   const JobLock lock;
   socket->tcp.freedom = std::min(socket->tcp.freedom, most);
-  if (socket->tcp.listens_at) give_up_queue_of(*socket);
 }
 
 }  // namespace ahead::run

@@ -28,6 +28,8 @@ long await_early_input(int fd);
 
 // These keep TcpSocket::freedom. Any other descriptor is left alone.
 void note_new_socket(int fd);
+// For a connection that the kernel has given us, which has the options of its listener.
+void inherit_freedom(int listener, int fd);
 TcpSocket::Freedom freedom_with_option(int level, int name);
 void limit_socket(int fd, TcpSocket::Freedom most);
 

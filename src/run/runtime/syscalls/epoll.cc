@@ -233,8 +233,7 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
     return change_interest(set, operation, fd, event);
   if (is_pipe) AHEAD_PASS(make_pipe_real(fd));
   // The kernel's set would hear nothing of bytes that pass through the job's memory.
-  if (const Description* member = descriptor(fd).shared; member && !member->tcp.listens_at)
-    limit_socket(fd, TcpSocket::Freedom::read_ahead);
+  limit_socket(fd, TcpSocket::Freedom::read_ahead);
   if (operation != EPOLL_CTL_DEL && (is_fed_by_outsiders(fd) || is_epoll_set(fd)))
     note_outside_member(epoll);
   return pass(

@@ -1,13 +1,23 @@
 // TCP connections between two processes of the job, as from a build tool to its daemon.
 //
-// The kernel makes the connection, so its queue, its addresses and its options are real. Only the
-// bytes then pass through the job's memory, as those of a socket pair do (own_sockets.h), from the
-// connect on: those that are sent before the accept wait there for it. An orderly shutdown or close
-// is undone like a pipe's, and the supervisor sends the real FINs once both ends have been closed.
+// A listener of the job's is a channel (run/state/pipe.h) whose queue is in the job's memory. A
+// process that connects to it has the kernel make both ends at once: under the job's lock it
+// connects, and accepts from the supervisor's copy of the listener. So the addresses are real, and
+// the kernel's queue never has the connection where anybody could find it. Putting the far end in
+// the job's queue, and taking it from there, are steps that a rollback undoes. The bytes pass
+// through the job's memory, as those of a socket pair do (own_sockets.h). An orderly shutdown or
+// close is undone like a pipe's, and the supervisor sends the real FINs once both ends are closed.
+//
+// No rollback can disconnect a socket that a checkpoint has. So the connect runs ahead only if its
+// socket is younger than the process's last checkpoint, and otherwise waits first.
+//
+// Outsiders' connections lie in the kernel's queue, and accepting one waits. While that queue has
+// any, the job's own go there too, so those in the job's queue are always the older.
 //
 // Every other way in which TCP ends or fills up turns the connection real, and is not imitated: a
-// close with unread bytes or before the accept, a write to a closed peer, or 64 KiB unread. So does
-// anything that may keep the job from accepting it. See journal/own-connections.md.
+// close with unread bytes, a write to a closed peer, or 64 KiB unread. If it is still in the job's
+// queue, its listener turns real with it: see supervisor/output/queued_connections.h. The choices
+// are in journal/own-connections.md.
 #pragma once
 
 #include <sys/socket.h>
@@ -16,11 +26,24 @@
 
 namespace ahead::run {
 
-// These follow the kernel's listen, and its accept of `fd`.
-void note_listener(int fd);
-void note_accepted(int listener, int fd);
-// Makes the call.
-long connect_socket(int fd, const sockaddr* address, socklen_t length);
+inline bool is_own_listener(int fd) {
+  return own_pipe(fd) && own_pipe(fd)->kind == Pipe::Kind::listener;
+}
+
+// Follows the kernel's listen.
+void adopt_listener(int fd, int backlog);
+// Each gives kUseMount if the call is for the kernel.
+long connect_own(int fd, const sockaddr* address, socklen_t length);
+long accept_own(int listener, sockaddr* address, socklen_t* length, int flags);
+// Follows the kernel's accept of `fd`. True if nobody ever made that connection: see connect_own().
+bool is_abandoned_connection(int listener, int fd);
+
+// Whether no checkpoint and no other process has this TCP socket, and no outsider knows of it. A
+// rollback then takes back whatever is done to it, by closing it.
+bool is_unseen_socket(int fd);
+// Of an own listener: whether the job's queue has a connection, and whether the kernel's has one.
+bool has_queued_connection(int listener);
+bool has_outside_connection(int listener) REQUIRES_JOB_LOCK;
 // Before a bind, which may be to a port that a closed connection still has in the kernel.
 long await_closed_connections();
 

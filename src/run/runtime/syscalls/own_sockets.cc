@@ -27,13 +27,6 @@ bool is_leaving_connection(int fd) {
          (pipe->has_sent_end() && pipe->partner->has_sent_end());
 }
 
-int kernel_option(long fd, int level, int name) {
-  int value = 0;
-  socklen_t size = sizeof value;
-  sys(SYS_getsockopt, fd, level, name, &value, &size);
-  return value;
-}
-
 // ---- Receiving.
 
 constexpr int kReceiveFlags =
@@ -101,7 +94,8 @@ long try_option(const Socket& socket, const SyscallArgs& call, uint64_t& word) {
   const auto* value = reinterpret_cast<const int*>(a[3]);
   if (static_cast<socklen_t>(a[4]) != sizeof(int) || !readable(value) || *value < 0)
     return kUseMount;
-  const OwnedFd spare(sys(SYS_socket, AF_UNIX, socket.type | SOCK_CLOEXEC, 0));
+  const OwnedFd spare(
+      sys(SYS_socket, kernel_option(a[0], SOL_SOCKET, SO_DOMAIN), socket.type | SOCK_CLOEXEC, 0));
   if (spare.get() < 0) return kUseMount;
   AHEAD_PASS(sys(SYS_setsockopt, spare.get(), a[1], a[2], value, sizeof *value));
   word = Socket::option_word(
@@ -120,6 +114,13 @@ long give_option(const SyscallArgs& call, const auto& value) {
 }
 
 }  // namespace
+
+int kernel_option(long fd, int level, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  sys(SYS_getsockopt, fd, level, name, &value, &size);
+  return value;
+}
 
 long open_own_pair(OwnedFd& one, OwnedFd& other, int type) {
   // SOCK_RAW stands for SOCK_DGRAM.
@@ -158,8 +159,7 @@ long shut_down_own(int fd, int how) {
     if (pipe.is_connection()) {
       if (!pipe.observe_writers(actor())) return need_checkpoint();
       const bool is_orderly = how == SHUT_WR || (how == SHUT_RDWR && pipe.unread() == 0);
-      if (!is_orderly || pipe.has_sent_end() || pipe.is_reset() || pipe.awaits_accept())
-        return kTurningReal;
+      if (!is_orderly || pipe.has_sent_end() || pipe.is_reset()) return kTurningReal;
       pipe.note_order_of_ends();
     }
     const uint64_t bits =
@@ -176,8 +176,7 @@ long set_own_option(const SyscallArgs& call) {
       std::array{static_cast<int>(call.arguments[0]), static_cast<int>(call.arguments[1]),
                  static_cast<int>(call.arguments[2])};
   Socket* socket = own_socket(fd);
-  uint64_t* option =
-      socket && !own_pipe(fd)->is_connection() ? socket->find_option(level, name) : nullptr;
+  uint64_t* option = socket ? socket->find_option(level, name) : nullptr;
   if (!option) return kUseMount;
   uint64_t word;
   AHEAD_PASS(try_option(*socket, call, word));
@@ -198,10 +197,13 @@ long get_own_option(const SyscallArgs& call) {
     return give_option(call, ucred{pair->creator, static_cast<uid_t>(sys(SYS_geteuid)),
                                    static_cast<gid_t>(sys(SYS_getegid))});
   if (!own_socket(fd)) return own_pipe(fd) ? -ENOTSOCK : kUseMount;
-  if (is_leaving_connection(fd)) return make_pipe_real(fd) ?: kRestart;
-  // The kernel knows all about a connection but how many bytes it has carried.
-  if (own_pipe(fd)->is_connection())
-    return level == SOL_TCP && name == TCP_INFO ? make_pipe_real(fd) ?: kRestart : kUseMount;
+  if (own_pipe(fd)->kind == Kind::listener) return kUseMount;
+  // The kernel does not know how many bytes a connection has carried.
+  const bool is_connection = own_pipe(fd)->is_connection();
+  if (is_leaving_connection(fd) || (is_connection && level == SOL_TCP && name == TCP_INFO))
+    return make_pipe_real(fd) ?: kRestart;
+  // A program asks after each connect that does not block.
+  if (is_connection && level == SOL_SOCKET && name == SO_ERROR) return give_option(call, 0);
   uint64_t word = 0;
   AHEAD_PASS(with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     if (const uint64_t* option = pipe.socket->find_option(level, name))

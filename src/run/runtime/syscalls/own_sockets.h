@@ -11,6 +11,9 @@ namespace ahead::run {
 
 inline Socket* own_socket(int fd) { return own_pipe(fd) ? own_pipe(fd)->socket : nullptr; }
 
+// An option of the real socket that is a number, or 0.
+int kernel_option(long fd, int level, int name);
+
 // Takes over the kernel's new pair.
 long open_own_pair(OwnedFd& one, OwnedFd& other, int type);
 long shut_down_own(int fd, int how);

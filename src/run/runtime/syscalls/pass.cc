@@ -176,11 +176,6 @@ bool may_not_need_input(const SyscallArgs& call) {
          S_ISFIFO(status.st_mode) && has_no_writer(static_cast<int>(fd));
 }
 
-long sleep_until_ready(pollfd polled) {
-  const long result = sys_ppoll(&polled, 1, nullptr, nullptr);
-  return result == -EINTR && thread().restarts ? kRestart : std::min(result, 0L);
-}
-
 // 0 once there is something to read.
 long await_input(const SyscallArgs& call, bool nonblocking) {
   const int fd = static_cast<int>(call.arguments[0]);
@@ -349,6 +344,11 @@ long await_saving_before_close(int fd) {
          std::ranges::any_of(std::span(program().descriptors, program().descriptor_end),
                              is_locked_by_kernel))));
   return is_seen ? await_unguarded_writes() : 0;
+}
+
+long sleep_until_ready(pollfd polled) {
+  const long result = sys_ppoll(&polled, 1, nullptr, nullptr);
+  return result == -EINTR && thread().restarts ? kRestart : std::min(result, 0L);
 }
 
 long await_real_pipe(int fd, short events) {

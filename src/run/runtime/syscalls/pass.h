@@ -2,6 +2,8 @@
 // left to the kernel.
 #pragma once
 
+#include <poll.h>
+
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
@@ -32,6 +34,8 @@ long pass_at_once(const SyscallArgs& call, std::string_view roles);
 long await_saving_before_close(int fd);
 long await_saving_before_exit();
 
+// Sleeps as a blocking call on that descriptor would. 0, kRestart or -EINTR.
+long sleep_until_ready(pollfd polled);
 // 0 if a read (POLLIN) or a write (POLLOUT) of a pipe of the kernel's would not block now.
 // Otherwise it sleeps as that call would, and the caller must start over or fail with EINTR.
 long await_real_pipe(int fd, short events);

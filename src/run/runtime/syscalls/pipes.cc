@@ -15,6 +15,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/open.h"
+#include "run/runtime/syscalls/own_connections.h"
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/held.h"
@@ -144,13 +145,16 @@ long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
       if (is_being_spliced(*each) && each->splicer.thread != thread().real_tid)
         return need_event(each->event_count);
     }
+    if (pipe.may_soon_be_accepted()) return need_progress_or_pause("an accept in the job");
     if (pipe.is_replaced() && pipe.kind != Kind::pipe) AHEAD_PASS(admit_supervisor_file());
     if (!pipe.is_replaced()) outlast_checkpoints(pipe);
     pipe.begin_turning_real();
   }
   if (!pipe.is_replaced()) note_real_ends(pipe);
   if (pipe.is_made_real_by_supervisor())
-    return need_progress(pipe.is_connection() ? "a connection that the kernel must know" : kReason);
+    return need_progress(pipe.is_connection() || pipe.kind == Kind::listener
+                             ? "a connection that the kernel must know"
+                             : kReason);
   if (!pipe.may_turn_real()) return need_progress(kReason);
   AHEAD_PASS(move_count_into_kernel(fd, pipe));
   return pipe.finish_turning_real(), 0;
@@ -250,6 +254,9 @@ long all_events(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
     case Kind::stream:
     case Kind::messages:
       return connection_events(pipe);
+    case Kind::listener:
+      if (!pipe.first_queued()) return has_outside_connection(fd) ? kReadable : 0;
+      return pipe.observe_queue(actor()) ? kReadable : need_checkpoint();
     case Kind::process: {
       Process* watched = find_watched(pipe);
       if (watched && watched->state == Process::State::running) return 0;
@@ -454,7 +461,9 @@ long set_pipe_size(int fd, unsigned size) {
 
 long pipe_events(int fd, short wanted) {
   Pipe& pipe = *own_pipe(fd);
-  if (pipe.nature != Pipe::Nature::ours) return wanted;  // the call that follows finds out
+  // The call that follows finds out.
+  if (pipe.nature != Pipe::Nature::ours && pipe.kind != Kind::listener)
+    return wanted & (kReadable | kWritable);
   const long events = all_events(fd, pipe);
   AHEAD_PASS(events);
   if (events & wanted & kWritable && !pipe.outgoing().observe_room(actor(), kAtomicWrite))

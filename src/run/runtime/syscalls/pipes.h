@@ -26,7 +26,7 @@ long make_anothers_pipe_real(ino_t inode);
 
 // Runs `attempt(pipe, end)` under the job's lock. If the pipe is to be the kernel's, it sees to
 // that, and the call starts over.
-long with_pipe(int fd, auto attempt) {
+long with_channel(int fd, auto attempt) {
   const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Pipe* pipe = own_pipe(fd);
     if (!pipe) return kRestart;  // another thread has closed it
@@ -38,6 +38,12 @@ long with_pipe(int fd, auto attempt) {
   });
   if (result != kTurningReal) return result;
   return make_pipe_real(fd) ?: kRestart;
+}
+// The same for a call on its bytes. Only the kernel knows how a listener refuses that.
+long with_pipe(int fd, auto attempt) {
+  return with_channel(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
+    return pipe.kind == Pipe::Kind::listener ? kTurningReal : attempt(pipe, end);
+  });
 }
 
 }  // namespace ahead::run

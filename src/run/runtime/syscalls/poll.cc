@@ -7,6 +7,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/epoll.h"
+#include "run/runtime/syscalls/own_connections.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/signals.h"
@@ -110,6 +111,33 @@ long poll_now(std::span<pollfd> fds) {
   return sys(SYS_poll, fds.data(), fds.size(), 0);
 }
 
+// Only the kernel tells of each outsider's connection as an edge.
+bool must_turn_real(int fd, const PipeEdge* edge) {
+  if (own_pipe(fd)->nature != Pipe::Nature::ours) return true;
+  if (!edge || !edge->matters || !is_own_listener(fd)) return false;
+  const JobLock lock;
+  return has_outside_connection(fd);
+}
+
+// An outsider's connection to one of the job's listeners ends the sleep too, but it is for
+// check_pipes() to tell of it.
+long sleep_beside_listeners(std::span<pollfd> fds, std::span<pollfd> theirs, timespec* timeout,
+                            Time longest, const uint64_t* mask) {
+  // Another thread may close one meanwhile. Nothing is ready, so `revents` is free for this mark.
+  constexpr short kListens = -1;
+  for (size_t i = 0; i < fds.size(); i++) {
+    if (is_own_listener(fds[i].fd) && fds[i].events & (POLLIN | POLLRDNORM))
+      theirs[i] = {.fd = fds[i].fd, .events = POLLIN}, fds[i].revents = kListens;
+  }
+  long result = sleep_on(theirs, timeout, longest, mask);
+  for (size_t i = 0; i < fds.size(); i++) {
+    if (std::exchange(fds[i].revents, 0) != kListens) continue;
+    result -= result > 0 && theirs[i].revents != 0;
+    theirs[i] = {.fd = -1};
+  }
+  return result;
+}
+
 // The signalfd may also be a member of an epoll set.
 bool may_have_polled_child_signal() {
   if (process().child_news_count == 0 || !(program_mask() & bit_of(SIGCHLD))) return false;
@@ -125,10 +153,11 @@ bool may_have_polled_child_signal() {
 long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, PipeEdge* edges) {
   const std::span<pollfd> theirs = scratch<pollfd>(fds.size());
   long ready = 0;
-  bool any_pipe = false, any_theirs = false, must_order = false, times_answer = false;
+  bool any_pipe = false, any_listener = false, any_theirs = false;
+  bool must_order = false, times_answer = false;
   for (size_t i = 0; i < fds.size(); i++) {
     const Kind kind = descriptor(fds[i].fd).kind;
-    if (kind == Kind::pipe && descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
+    if (kind == Kind::pipe && must_turn_real(fds[i].fd, edges ? &edges[i] : nullptr)) {
       AHEAD_PASS(make_pipe_real(fds[i].fd));
       return has_passed(timeout) ? kRestart : 0;  // or the call would say that nothing is ready
     }
@@ -142,7 +171,11 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     if (kind == Kind::inherited && fds[i].events & (POLLOUT | POLLWRNORM))
       AHEAD_PASS(await_true_room(fds[i].fd, descriptor(fds[i].fd)));
     const bool wants_input = fds[i].events & (POLLIN | POLLRDNORM | POLLPRI | POLLRDHUP);
-    const long has_input = fds[i].events & (POLLIN | POLLRDNORM) ? await_early_input(fds[i].fd) : 0;
+    const bool is_listener = is_own_listener(fds[i].fd);
+    any_listener |= is_listener;
+    const long has_input = !(fds[i].events & (POLLIN | POLLRDNORM)) ? 0
+                           : is_listener ? has_queued_connection(fds[i].fd)
+                                         : await_early_input(fds[i].fd);
     AHEAD_PASS(has_input);
     const bool is_timed = timeout && !has_passed(timeout) && last_unshown_output();
     if (wants_input && !has_input && (is_timed || (!must_order && has_unseen_steps())) &&
@@ -158,11 +191,20 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
   AHEAD_PASS(pipes);
   ready += pipes;
   // Only an answer needs that, and not a sleep, which each checkpoint of a daemon's interrupts.
-  if (must_order && (ready > 0 || !may_sleep)) AHEAD_PASS(order_look_for_news());
+  if (must_order && (ready > 0 || !may_sleep)) {
+    AHEAD_PASS(order_look_for_news());
+    // An outsider may have connected during that wait.
+    const long now = any_listener ? check_pipes(fds, edges, false, kept = 0) : pipes;
+    AHEAD_PASS(now);
+    if (now == 0 && ready == pipes && may_sleep) return 0;
+    ready += now - pipes;
+  }
 
   long result = 0;
   if (ready == 0) {
-    result = sleep_on(theirs, timeout, kept ?: any_pipe ? to_time(kLookAgain) : 0, mask);
+    const Time longest = kept ?: any_pipe ? to_time(kLookAgain) : 0;
+    result = any_listener ? sleep_beside_listeners(fds, theirs, timeout, longest, mask)
+                          : sleep_on(theirs, timeout, longest, mask);
     if (any_pipe && may_sleep) {
       const JobLock lock;
       stop_polling();

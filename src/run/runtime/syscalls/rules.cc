@@ -12,6 +12,7 @@
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/locks.h"
 #include "run/runtime/syscalls/memory.h"
+#include "run/runtime/syscalls/messages.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/named_mappings.h"
 #include "run/runtime/syscalls/names.h"
@@ -152,8 +153,8 @@ constexpr Rule kRules[] = {
     OWN(undoable, socket), OWN(undoable, socketpair), OWN(undoable, setsockopt),
     OWN(undoable, shutdown), OWN(waits, sendmmsg),
     BY(harmless, getsockname, sys_get_address), BY(harmless, getpeername, sys_get_address), OWN(harmless, getsockopt),
-    OWN(waits, listen), OWN(waits, bind), OWN(waits, connect), OWN(undoable, sendto),
-    OWN(undoable, sendmsg), BY(waits, accept, sys_receive), BY(waits, accept4, sys_receive),
+    OWN(waits, listen), OWN(waits, bind), OWN(undoable, connect), OWN(undoable, sendto),
+    OWN(undoable, sendmsg), BY(undoable, accept, sys_receive), BY(undoable, accept4, sys_receive),
     BY(undoable, recvfrom, sys_receive), BY(undoable, recvmsg, sys_receive) | kChangesOpenFiles,
     BY(waits, recvmmsg, sys_receive) | kChangesOpenFiles,
 
@@ -180,7 +181,8 @@ constexpr Rule kRules[] = {
     REFUSED(rseq), OWN(undoable, pidfd_open), OWN(undoable, pidfd_send_signal), REFUSED(seccomp), REFUSED(unshare), REFUSED(setns),
     REFUSED(chroot), REFUSED(pivot_root), REFUSED(landlock_create_ruleset), REFUSED(futex_waitv),
     REFUSED(futex_wake), REFUSED(futex_wait), REFUSED(futex_requeue),
-    OWN(waits, semop), BY(waits, semtimedop, sys_semop), WAITS(msgsnd, ""), WAITS(msgrcv, ""),
+    OWN(undoable, semop), BY(undoable, semtimedop, sys_semop), OWN(waits, semctl), OWN(undoable, msgsnd), OWN(undoable, msgrcv),
+    BY(undoable, msgget, sys_get_ipc_object), BY(undoable, semget, sys_get_ipc_object), BY(undoable, shmget, sys_get_ipc_object),
     BY(waits, mq_notify, claim_for_real_process),
 
     // Users, and the machine.

@@ -185,16 +185,17 @@ long sys_setsockopt(const SyscallArgs& call) {
   const TcpSocket::Freedom freedom =
       freedom_with_option(static_cast<int>(call.arguments[1]), static_cast<int>(call.arguments[2]));
   limit_socket(fd, freedom);
-  if (own_pipe(fd) && own_pipe(fd)->is_connection() && freedom == TcpSocket::Freedom::imitation)
-    return pass(call, "", "a socket");
-  const long own = set_own_option(call);
-  return own == kUseMount ? leave_to_kernel(call) : own;
+  const bool leaves_it_ours = freedom == TcpSocket::Freedom::imitation;
+  if (freedom != TcpSocket::Freedom::none && is_unseen_socket(fd)) return call_now(call);
+  if (is_own_listener(fd))
+    return leaves_it_ours ? pass(call, "", "a socket") : leave_to_kernel(call);
+  const bool is_connection = own_pipe(fd) && own_pipe(fd)->is_connection();
+  const long own = is_connection && !leaves_it_ours ? kUseMount : set_own_option(call);
+  if (own != kUseMount) return own;
+  return is_connection && leaves_it_ours ? pass(call, "", "a socket") : leave_to_kernel(call);
 }
 
 long sys_shutdown(int fd, int how) {
-  // That resets the connections in a listener's queue.
-  if (const Description* socket = descriptor(fd).shared; socket && socket->tcp.listens_at)
-    limit_socket(fd, TcpSocket::Freedom::read_ahead);
   const long own = shut_down_own(fd, how);
   return own == kUseMount ? leave_to_kernel(syscall_args(SYS_shutdown, fd, how)) : own;
 }
@@ -232,6 +233,7 @@ long sys_connect(int fd, const sockaddr* address, socklen_t length) {
   SocketAddress real;
   AHEAD_PASS(real.redirect(address, length));
   AHEAD_PASS(prepare_address(as_word(address), length, on_share));
+  if (const long own = connect_own(fd, address, length); own != kUseMount) return own;
   note_peer(fd);
   if (readable(&address->sa_family) && address->sa_family != AF_UNIX &&
       !job().may_have_passed_on_environment.exchange(true)) {
@@ -243,7 +245,7 @@ long sys_connect(int fd, const sockaddr* address, socklen_t length) {
     limit_socket(fd, TcpSocket::Freedom::none);
   AHEAD_PASS(await_true_input(fd));
   return reach(on_share, address, length, [&](const void* to, socklen_t size) {
-    return connect_socket(fd, static_cast<const sockaddr*>(to), size);
+    return pass(syscall_args(SYS_connect, fd, to, size), "", "a socket");
   });
 }
 
@@ -252,7 +254,7 @@ long sys_listen(int fd, int backlog) {
   AHEAD_PASS(require_socket(fd));
   note_peer(fd);
   AHEAD_PASS(pass(syscall_args(SYS_listen, fd, backlog), "", "a socket"));
-  return note_listener(fd), 0;
+  return adopt_listener(fd, backlog), 0;
 }
 
 long sys_sendto(const SyscallArgs& call) {
@@ -321,14 +323,22 @@ long sys_receive(const SyscallArgs& call) {
   const long* a = call.arguments;
   const int fd = static_cast<int>(a[0]);
   if (const long own = receive_own(call); own != kUseMount) return own;
-  AHEAD_PASS(require_socket(fd));
   const bool accepts = call.number == SYS_accept || call.number == SYS_accept4;
+  const int accept_flags = call.number == SYS_accept4 ? static_cast<int>(a[3]) : 0;
+  if (accepts) {
+    const long own = accept_own(fd, reinterpret_cast<sockaddr*>(a[1]),
+                                reinterpret_cast<socklen_t*>(a[2]), accept_flags);
+    if (own != kUseMount) return own;
+  }
+  AHEAD_PASS(require_socket(fd));
   const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];
   if (flags & (MSG_OOB | MSG_ERRQUEUE)) return pass(call, "", "a socket");
   const long result = take_input(call, "a socket", flags & MSG_DONTWAIT);
   if (accepts && result >= 0) {
-    AHEAD_PASS(count_holders(result, call.number == SYS_accept4 && a[3] & SOCK_CLOEXEC, true));
-    note_accepted(fd, static_cast<int>(result));
+    if (is_abandoned_connection(fd, static_cast<int>(result)))
+      return sys(SYS_close, result), kRestart;
+    AHEAD_PASS(count_holders(result, accept_flags & SOCK_CLOEXEC, true));
+    if (!thread().in_use.has_moved) inherit_freedom(fd, static_cast<int>(result));
   }
   if (result >= 0 && call.number == SYS_recvmsg)
     count_received(*reinterpret_cast<msghdr*>(a[1]), flags & MSG_CMSG_CLOEXEC);

@@ -217,6 +217,7 @@ bool has_unseen_steps() {
 bool is_fed_by_outsiders(int fd) {
   struct stat status;
   int unread;
+  if (own_pipe(fd)) return own_pipe(fd)->kind == Pipe::Kind::listener;
   return descriptor(fd).kind <= Descriptor::Kind::inherited && !is_hidden(fd) &&
          sys(SYS_fstat, fd, &status) == 0 &&
          (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) != O_WRONLY &&

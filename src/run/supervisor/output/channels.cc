@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "run/supervisor/output/queued_connections.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -164,7 +165,44 @@ void end_if_closed(Pipe& pipe, Position through) REQUIRES_JOB_LOCK {
   };
   if (pipe.nature != Pipe::Nature::ours || !is_closed(pipe) || !is_closed(*pipe.partner)) return;
   Pipe& first = pipe.socket->has_ended_first ? pipe : *pipe.partner;
-  for (Pipe* each : {&first, first.partner}) ::shutdown(take_copy(*each).get(), SHUT_WR);
+  for (Pipe* each : {&first, first.partner}) {
+    const Fd end = take_copy(*each);
+    each->socket->apply_options(end.get());
+    ::shutdown(end.get(), SHUT_WR);
+  }
+}
+
+// Whether the connection can turn real now. One that is still queued goes with its listener.
+bool leave_queue(Pipe& pipe) REQUIRES_JOB_LOCK {
+  Pipe& connection = pipe.reader() && pipe.reader()->is_queued ? *pipe.partner : pipe;
+  if (!connection.writer() || !connection.writer()->is_queued) return true;
+  for (Pipe& listener : job().channels) {
+    if (listener.kind == Pipe::Kind::listener && listener.is_in_queue(connection) &&
+        listener.reader()->kernel_fd >= 0)
+      return listener.leave_to_kernel(), false;
+  }
+  return reset_queued(connection), true;
+}
+
+// Whether the listener can turn real now, with its queue moved to the kernel's.
+bool move_queue(Pipe& listener) REQUIRES_JOB_LOCK {
+  listener.give_up_queue();
+  for (const Pipe& pipe : job().channels) {
+    if (listener.is_in_queue(pipe) && !pipe.may_turn_real()) return false;
+  }
+  // Without it, its last close has been released, and leave_queue() resets them.
+  const Fd real(listener.reader()->kernel_fd.exchange(-1));
+  if (!real) return true;
+  // Outsiders may have filled the kernel's queue.
+  const uint32_t backlog = listener.socket->backlog, queued = listener.count_queued();
+  if (queued > 0) ::listen(real.get(), static_cast<int>(backlog + queued + 1));
+  while (Pipe* connection = listener.first_queued()) {
+    requeue_in_kernel(*connection);
+    refill_pair(*connection);
+    connection->finish_turning_real();
+  }
+  if (queued > 0) ::listen(real.get(), static_cast<int>(backlog));
+  return true;
 }
 
 // ---- Pseudo-terminals.
@@ -286,13 +324,6 @@ void look_for_outsiders_at_terminals() {
     const bool lies_unread = input.unread() > 0 && before == taken && !input.next_write();
     Terminal copy = *input.terminal;
     if (lies_unread || adopt_outsiders_modes(master, copy)) input.begin_turning_real();
-  }
-}
-
-void look_for_unaccepted_connections() {
-  for (Pipe& pipe : job().channels) {
-    if (!pipe.awaits_accept() || pipe.partner->unread() == 0) continue;
-    if (std::exchange(pipe.socket->has_lain_unaccepted, true)) pipe.leave_to_kernel();
   }
 }
 
@@ -479,13 +510,16 @@ void Channels::tend(Position through) {
     for (Pipe& pipe : job().channels) {
       if (pipe.kind == Pipe::Kind::fifo && pipe.nature != Pipe::Nature::real)
         fifos.push_back(&pipe);
-      const bool turns = is_ready_to_turn(pipe) && pipe.is_made_real_by_supervisor() &&
-                         pipe.kind != Pipe::Kind::fifo;
+      const bool is_listener = pipe.kind == Pipe::Kind::listener;
+      const bool turns =
+          is_ready_to_turn(pipe) && pipe.is_made_real_by_supervisor() &&
+          pipe.kind != Pipe::Kind::fifo &&
+          (is_listener ? move_queue(pipe) : !pipe.is_connection() || leave_queue(pipe));
       if (pipe.kind == Pipe::Kind::process && (turns || pipe.nature == Pipe::Nature::real))
         tend_pidfd(pipe);
       if (turns && pipe.kind == Pipe::Kind::pipe) refill_pipe(pipe);
       keeps_real_pipe |= pipe.kind == Pipe::Kind::pipe && has_copy_of_an_end(pipe);
-      if (turns && pipe.socket) refill_pair(pipe);
+      if (turns && pipe.socket && !is_listener) refill_pair(pipe);
       if (pipe.is_connection()) end_if_closed(pipe, through);
       if (turns && pipe.terminal) keep_slave(refill_terminal(pipe));
       if (turns) pipe.finish_turning_real();

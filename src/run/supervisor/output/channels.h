@@ -30,10 +30,6 @@ namespace ahead::run {
 // modes.
 void look_for_outsiders_at_terminals() REQUIRES_JOB_LOCK;
 
-// A connection turns real once it has had bytes and no accept from one of these looks to the next.
-// If its listener's queue was full, the kernel may be waiting for those bytes to complete it.
-void look_for_unaccepted_connections() REQUIRES_JOB_LOCK;
-
 class Channels {
  public:
   // Readable when tend() should be called. -1 until something has been watched.

@@ -1,0 +1,49 @@
+# System V messages that a job hands over by itself, and locks that it elides
+
+Times are single runs over 60 ms with relayed output, on four cores of a busy machine.
+
+## The problem
+
+Under `fakeroot` each `stat` is four calls: take a semaphore with `SEM_UNDO`, send a request, receive the reply, give the semaphore back. Each waited for its process's guesses.
+A package of 40 files, built with both kinds of fakeroot, took 21 s against 0.39 on local disk.
+
+We had [written that this could not be helped](beyond-checkpoints.md), since any process of the user can reach a queue by its key and the kernel asks nobody. That is true of whatever *lies* in a queue or a semaphore. But fakeroot leaves nothing lying there.
+
+## Messages
+
+| Option | Outcome |
+|---|---|
+| Keep the queue in the job's memory until an outsider is seen | Not built. An outsider who receives leaves no trace, and would miss the job's messages |
+| A private IPC namespace | Not built. It needs a user namespace, and two jobs could no longer talk |
+| Hold a message as output, and let a receiver of the job take it first | Not built. If the take is undone after the send has been released, an outsider has found the queue empty when it was not. After a rollback of the daemon, hundreds of messages would also have to fit into 16 KiB |
+| The sender stays in `msgsnd` until a receiver has taken its offer | Chosen. The kernel too gives a message straight to a waiting receiver, so the queue is empty throughout in the true run as well |
+
+The price is that the sender depends on the receiver, as a pipe's writer depends on the reader who made its room. `msgctl` also does not count such a message in the last sender's and receiver's pids and times.
+
+A receiver cannot sleep in the kernel, where it would take an outsider's message under a guess and no offer could wake it. So it looks every 5 ms, until the first outsider's message sends it back to the kernel for good.
+
+## The semaphore
+
+| Option | Outcome |
+|---|---|
+| Take the real semaphore at once, and give it back once that is confirmed | Not built. It always excludes, but an outsider's `IPC_NOWAIT` would fail for a hold that only a wrong guess had, for as long as the link is cut |
+| Take it as an effect that may fail | Not built. Each change to the share after it would begin a turn, which is today's cost again |
+| Elide it while the section only passes messages within the job | Chosen. Such a section could have happened in one instant |
+
+Our first plan watched only the holder. But the daemon acts on the holder's behalf, and if it writes a file then an outsider who has the real semaphore meanwhile sees that. So whoever takes a message from a section comes into it, and its next other call waits until the section has ended or is real.
+
+One case has no true run: a section has passed a message, must then become real, and an outsider has used the semaphore in between. It ends the job with a message. It needs the first outsider ever to come within the first such section, since either event ends elision for that set.
+
+## What it gained
+
+| | Before | After | Local |
+|---|---|---|---|
+| The package under `fakeroot-sysv` | About half of the 21 s | 1.0 s | 0.13 s |
+
+What is left is a round trip each for making the queues and for removing them, and 1,248 checkpoints for 77 processes: each side takes one for each message that it hears.
+A process with threads or shared memory takes the real semaphore, and from then on waits at each guess.
+
+## Shared memory stays
+
+We looked at guarding a System V segment as a mapping of `/dev/shm` is guarded. Each checkpoint would count in `shm_nattch`, by which programs find out that they are the last.
+With `MADV_DONTFORK` it would not, but a segment that is marked for removal, as X's clients mark theirs, would then be destroyed by the rollback itself. Each access would wait in any case.
