@@ -4,6 +4,7 @@ A child copies a file, and then tells its parent by the channel. The parent begi
 the original once it has heard. A child that cannot copy says "failed", and never tells. COPY may be "-", for standard output.
 
 Each channel gives what the child does first, how it tells, and how the parent hears."""
+import errno
 import fcntl
 import mmap
 import os
@@ -118,7 +119,11 @@ if not (child := os.fork()):
         make_copy()
     except OSError:
         os.write(2, b"failed\n"), signal.pause()
-    tell()
+    try:
+        tell()
+    except OSError as error:  # a quota that let the copy overdraw it refuses a flag on the share
+        assert error.errno == errno.EDQUOT, error
+        os.write(2, b"failed\n"), signal.pause()
     if way != "exit":
         os.read(may_go, 1)
     os._exit(0)

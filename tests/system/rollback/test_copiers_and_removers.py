@@ -89,7 +89,7 @@ def await_all(moves, condition, seconds=60):
 
 
 @pytest.mark.parametrize("destination, fault", [*((one, fault) for one in DESTINATIONS for fault in FAULTS),
-                                                *((one, "refusal") for one in ON_THE_SHARE)])
+                                                *((one, "refusal") for one in ON_THE_SHARE), ("output-share", "overdrawn")])
 def test_a_moved_file_is_whole_in_one_place_at_least(lab, destination, fault):
     random = Random(f"{SEED} {destination} {fault}")
     centre = lab.client("centre")
@@ -97,7 +97,7 @@ def test_a_moved_file_is_whole_in_one_place_at_least(lab, destination, fault):
     office = lab.client("office", "80ms")
     moves = [Move(office, centre, channel, destination, random) for channel in CHANNELS]
     # Output goes through the mount, where a write that has returned may overdraw a quota by 1 GiB. A removed file counts whole.
-    overdraws = (destination, fault) == ("output-share", "refusal")
+    overdraws = fault == "overdrawn"
     if overdraws:
         centre.plain(f"cd copies; fallocate -l 2G all; for name in {' '.join(CHANNELS)}; do ln all $name; done")
     centre.plain("sync -f ."), office.run("ls -lR; find -type f -size -1000000k -exec cat {} + >/dev/null")
@@ -111,7 +111,7 @@ def test_a_moved_file_is_whole_in_one_place_at_least(lab, destination, fault):
             centre.plain("rm */permit")
         if overdraws:
             office.plain("rm copies/*")
-        if fault == "refusal":
+        if fault in ("refusal", "overdrawn"):
             ahead(f"quota set {lab.folder} {'volume' if destination == 'volume' else '/'} 4KiB")
         began = time.monotonic()
         for move in moves:

@@ -7,25 +7,16 @@ import subprocess
 
 import pytest
 from harness import PYTHON, eventually
+from harness.rigs.shell import at_a_prompt
 from harness.rigs.stream import AHEAD
 from harness.stale import has_busy_thread, proc_file, stat_of
-from harness.terminal import CONTROL_C, CONTROL_Z, Terminal
+from harness.terminal import CONTROL_C, CONTROL_Z
 
 AT_A_PROMPT = pytest.mark.parametrize("launcher", [f"{AHEAD} run --", f"{AHEAD} run --wait --", f"{AHEAD} shell --",
                                                    f"{AHEAD} shell --wait --", ""],
                                       ids=["job", "waiting", "shell", "waiting shell", "control"])
 IN_A_GROUP = pytest.mark.parametrize("launcher", [[AHEAD, "run", "--"], [AHEAD, "run", "--wait", "--"], []],
                                      ids=["job", "waiting", "control"])
-
-
-@contextlib.contextmanager
-def prompt(lab, office):
-    terminal = Terminal(["/bin/bash", "--norc", "-i"], office.mount, {"PS1": "prompt> ", "HOME": str(lab.scratch)})
-    try:
-        terminal.expect("prompt> ")
-        yield terminal
-    finally:
-        office.link("--heal"), os.close(terminal.master), os.waitpid(terminal.pid, 0)
 
 
 @contextlib.contextmanager
@@ -65,7 +56,7 @@ def test_control_z_does_not_suspend_a_command_that_catches_it_and_goes_on(lab, l
 signal.signal(signal.SIGTSTP, lambda *_: os.write(1, b"caught\\n")), signal.signal(signal.SIGINT, signal.SIG_DFL)
 os.write(1, b"ready\\n")
 while True: os.write(1, b"got-" + os.read(0, 99))""")
-    with prompt(lab, lab.client("office", "20ms")) as terminal:
+    with at_a_prompt(lab, lab.client("office", "20ms")) as terminal:
         terminal.type(f"{launcher} {PYTHON} ~/reader\n", "ready"), terminal.type("one\n", "got-one")
         terminal.type(CONTROL_Z, "^Z"), terminal.type("two\n", "got-two")
         assert not terminal.shows("Stopped", 1)
@@ -77,7 +68,7 @@ while True: os.write(1, b"got-" + os.read(0, 99))""")
 def test_the_shells_job_follows_a_command_that_is_signalled_by_its_own_pid(lab, launcher):
     """P1. As by `top` or `cpulimit`."""
     (lab.scratch / "script").write_text("echo $$ >~/pid; echo ready; exec sleep 100")
-    with prompt(lab, lab.client("office", "20ms")) as terminal:
+    with at_a_prompt(lab, lab.client("office", "20ms")) as terminal:
         terminal.type(f"set -b; {launcher} sh ~/script\n", "ready")
         command, leader = int((lab.scratch / "pid").read_text()), os.tcgetpgrp(terminal.master)
         os.kill(command, signal.SIGSTOP), terminal.expect("Stopped")
@@ -158,7 +149,7 @@ def test_a_stopped_worker_stays_so_when_its_command_first_reads_the_terminal(lab
 worker = subprocess.Popen(["sleep", "100"])
 worker.send_signal(signal.SIGSTOP), os.waitpid(worker.pid, os.WUNTRACED), print("ready", flush=True), input()
 print("state", open(f"/proc/{worker.pid}/stat").read().split()[2], "end"), worker.kill()""")
-    with prompt(lab, lab.client("office", "20ms")) as terminal:
+    with at_a_prompt(lab, lab.client("office", "20ms")) as terminal:
         terminal.type(f"{launcher} timeout 100 {PYTHON} ~/runner\n", "ready"), terminal.type("\n", " end")
         assert "state T end" in terminal.transcript
 
@@ -172,7 +163,7 @@ if not (worker := os.fork()): ctypes.CDLL(None).prctl(4, 0, 0, 0, 0), os.kill(os
 os.waitpid(worker, os.WUNTRACED), print("ready", flush=True)
 while not os.path.exists(os.environ["HOME"] + "/go"): time.sleep(0.05)
 time.sleep(1), print("state", open(f"/proc/{worker}/stat").read().split()[2], "end"), os.kill(worker, signal.SIGKILL)""")
-    with prompt(lab, lab.client("office", "20ms")) as terminal:
+    with at_a_prompt(lab, lab.client("office", "20ms")) as terminal:
         terminal.type(f"setpriv --bounding-set=-sys_ptrace {launcher} timeout 100 {PYTHON} ~/runner &\n", "ready")
         shell = os.tcgetpgrp(terminal.master)
         terminal.type("fg\n"), eventually(lambda: os.tcgetpgrp(terminal.master) != shell)
@@ -185,7 +176,7 @@ def test_control_z_suspends_a_pipeline_whose_first_command_has_run_ahead_to_its_
     """P1, P31. In a run that waited it would still be writing. The shell waits for the whole pipeline to stop."""
     office = lab.client("office", "20ms")
     office.run("seq 20000 >long; cat long >/dev/null")
-    with prompt(lab, office) as terminal:
+    with at_a_prompt(lab, office) as terminal:
         terminal.type(f"{launcher} cat long | sh -c 'read x; echo got-$x; exec sleep 100'\n", "got-1")
         eventually(lambda: terminal.type(CONTROL_Z) or terminal.shows("Stopped", 1))
         terminal.type("kill -9 %1\n")
@@ -200,7 +191,7 @@ def test_control_z_gives_the_prompt_back_on_a_cut_link(lab, verb, step):
     lab.client("centre").plain("echo : >known; { echo exit; seq 300000; } >unknown; chmod +x unknown")
     office.run("cat known")
     (lab.scratch / "script").write_text(f"echo ready; read x; {step}")
-    with prompt(lab, office) as terminal:
+    with at_a_prompt(lab, office) as terminal:
         terminal.type(f"{AHEAD} {verb} -- dash ~/script\n", "ready")
         office.link("--cut"), terminal.type("\n", "ahead: waiting"), terminal.type(CONTROL_Z, "Stopped")
         office.link("--heal"), terminal.type("fg; echo status-$?\n", "status-0")
@@ -212,7 +203,7 @@ def test_a_shell_in_the_job_hears_of_control_z_though_its_commands_child_waits_f
     office = lab.client("office", "20ms")
     lab.client("centre").plain("{ echo '#!/bin/sh'; echo exec sleep 100; seq 300000; } >unknown; chmod +x unknown")
     (lab.scratch / "script").write_text("echo ready; read x; ./unknown; :")
-    with prompt(lab, office) as terminal:
+    with at_a_prompt(lab, office) as terminal:
         terminal.type(f"PS1=inner$((1 + 1)) {AHEAD} shell -- bash --norc -i\n", "inner2")
         terminal.type("dash ~/script\n", "ready"), office.link("--cut"), terminal.type("\n", "ahead: waiting")
         terminal.type(CONTROL_Z, "^Z"), office.link("--heal")
