@@ -11,6 +11,7 @@
 #include "fs/content/chunk.h"
 #include "server/store/checked_tables.h"
 #include "server/store/history.h"
+#include "server/store/memtable.h"
 #include "server/store/patient_files.h"
 
 namespace ahead::server {
@@ -33,8 +34,7 @@ rocksdb::ColumnFamilyOptions row_options(std::shared_ptr<rocksdb::Cache> cache) 
   options.compression = rocksdb::kNoCompression;  // an audit can then search the disk for a name
   options.level_compaction_dynamic_level_bytes = true;
   options.max_write_buffer_number = 4;
-  options.memtable_prefix_bloom_size_ratio = 0.02;
-  options.memtable_whole_key_filtering = true;
+  options.memtable_factory = hashed_memtables();
   return options;
 }
 
@@ -266,6 +266,7 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint
   });
   options.create_missing_column_families = true;
   options.atomic_flush = true;  // rows never reach the disk without their chunks
+  options.allow_concurrent_memtable_write = false;
   options.max_background_jobs = 4;
   options.max_open_files = 4096;
   options.bytes_per_sync = kMiB;  // a flush must not hold up the log's fsync

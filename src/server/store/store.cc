@@ -18,12 +18,12 @@ using Property = rocksdb::DB::Properties;
 
 constexpr char kFlushedFile[] = "/flushed";
 
-// In order, each row's place is found near the last one's; and only a row's last value counts.
-// So the further the store is behind, the less a row costs.
-void add_in_order(std::vector<Row>& rows, const Database& database, rocksdb::WriteBatch& batch) {
-  std::ranges::stable_sort(rows, {}, &Row::key);
-  for (auto row = rows.begin(); row != rows.end(); ++row) {
-    if (row + 1 != rows.end() && row[1].key == row->key) continue;
+// Only a row's last value counts, so the further the store is behind, the less a row costs.
+void add_last_values(std::span<const Row> rows, const Database& database,
+                     rocksdb::WriteBatch& batch) {
+  absl::flat_hash_set<std::string_view> added(rows.size());
+  for (auto row = rows.rbegin(); row != rows.rend(); ++row) {
+    if (!added.insert(row->key).second) continue;
     auto* const family = database.family_of(row->key);
     if (row->value) {
       batch.Put(family, row->key, *row->value);
@@ -191,7 +191,7 @@ Status Store::apply(Position first, std::span<const std::string> entries,
     }
   }
   chunks.add_to(batch);
-  add_in_order(rows, *database_, batch);
+  add_last_values(rows, *database_, batch);
   batch.Put(database_->rows(), std::string_view(progress_key()), encode(progress));
   {
     const std::lock_guard point_lock(point_mutex_);
