@@ -12,9 +12,14 @@ Time to_time(Clock::time_point time) {
   return std::chrono::nanoseconds(time.time_since_epoch()).count();
 }
 
-ReadTimes::Fact fact_of(uint8_t use, Ino ino, std::string_view name) {
+// Without carries, since a FactKey has lost two of its fact's bits.
+ReadTimes::Fact with_use(uint8_t use, ReadTimes::Fact fact) {
   constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
-  return ReadTimes::Fact{static_cast<uint64_t>(ReadTimes::fact_of(ino, name)) + use * kOdd};
+  return ReadTimes::Fact{static_cast<uint64_t>(fact) ^ use * kOdd};
+}
+
+ReadTimes::Fact fact_of(uint8_t use, Ino ino, std::string_view name) {
+  return with_use(use, ReadTimes::fact_of(ino, name));
 }
 
 // False, with no visit, unless it is a write at an offset. A block's number serves as a name.
@@ -51,24 +56,31 @@ void Backdating::note_tree(Ino top) {
   last_tree_ = now_.time;
 }
 
-void Backdating::note_hold(const Batch& batch, Time length) {
+void Backdating::note_hold(StreamId holder, std::span<const Guess> guesses, Time length) {
   if (!uses_ || length == 0) return;
   const auto hold = [&](Use use, Ino ino, std::string_view name = {}) {
-    uses_->note(fact_of(static_cast<uint8_t>(use), ino, name), batch.stream, now_.time + length);
+    uses_->note(fact_of(static_cast<uint8_t>(use), ino, name), holder, now_.time + length);
   };
-  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
-    const Guess* const guess = std::get_if<Guess>(step);
-    if (!guess) continue;
-    if (guess->aspect == kFreeSpace) {
+  for (const Guess& guess : guesses) {
+    if (guess.aspect == kFreeSpace) {
       hold(Use::space, Ino::root);
       continue;
     }
-    if (guess->aspect != Aspect::content) hold(Use::access, guess->ino);
-    if (guess->aspect == Aspect::attributes) hold(Use::status, guess->ino);
-    if (guess->aspect == Aspect::content || guess->aspect == Aspect::name)
-      hold(Use::held, guess->ino, guess->name);
+    if (guess.aspect != Aspect::content) hold(Use::access, guess.ino);
+    if (guess.aspect == Aspect::attributes) hold(Use::status, guess.ino);
+    if (guess.aspect == Aspect::content || guess.aspect == Aspect::name)
+      hold(Use::held, guess.ino, guess.name);
   }
   uses_->flush();
+}
+
+ReadTimes::Fact Backdating::of_access(ReadTimes::Fact fact) {
+  return with_use(static_cast<uint8_t>(Use::access), fact);
+}
+
+// For a file that is as good as Use::status and Use::access: any change to it asks about all three.
+ReadTimes::Fact Backdating::of_hold(ReadTimes::Fact fact) {
+  return with_use(static_cast<uint8_t>(Use::held), fact);
 }
 
 void Backdating::note(Use use, Ino ino, std::string_view name, StreamId by) {

@@ -43,13 +43,16 @@ class Backdating {
   void note_tree(Ino top);
   // The batch's job counts on its guesses until their hold is over, so they count as used till
   // then.
-  void note_hold(const Batch& batch, Time length);
+  void note_hold(StreamId holder, std::span<const Guess> guesses, Time length);
+  // What StampedReads is to note in uses(), for the fact of an inode or a name.
+  static ReadTimes::Fact of_access(ReadTimes::Fact fact);
+  static ReadTimes::Fact of_hold(ReadTimes::Fact fact);
 
  private:
   friend class DateCheck;
 
   enum class Use : uint8_t {
-    access,    // of an inode: its mode or owner has been relied on. StampedReads takes this for 0
+    access,    // of an inode: its mode or owner has been relied on
     change,    // of a file
     held,      // of an inode or a name: a job has counted on its staying as it was
     lock,      // of a file

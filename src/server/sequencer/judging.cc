@@ -20,8 +20,9 @@ struct Sequencer::Trial {
         stamper(all.timestamps_, caller, batch.stream,
                 all.warnings_.foretold_time({batch.stream, &caller})),
         date_check(all.backdating_, batch, attempt.admission.date, attempt.admission.alive_at),
-        stamps({state, all.stamped_reads_, all.folder_counter_, stamper, date_check}, caller,
-               batch),
+        stamps({state, all.stamped_reads_, all.folder_counter_, stamper, date_check,
+                all.backdating_, all.reservations_},
+               caller, batch),
         transaction(state, stamper, date_check, stamps, all.long_writes_, all.lock_turns_,
                     all.lost_mappings_, all.wall_turns_, caller, batch, all.disk_full_,
                     all.disk_full_ && all.state_.log().has_spent_reserve(),
@@ -217,10 +218,10 @@ void Sequencer::give_verdict(Trial& trial) {
   }
   // Guesses about other volumes are not this sequencer's to hold.
   if (batch.hold > 0 && backdating_.now() && transaction.foreign_guesses() == 0) {
-    judgement.verdict.held = reservations_.hold(trial.caller.user.uid, batch.stream,
-                                                transaction.facts_relied_on(), batch.hold);
+    const std::vector<Guess> guesses = transaction.guesses_checked();
+    judgement.verdict.held = trial.stamps.hold(transaction.facts_relied_on(guesses), batch.hold);
+    backdating_.note_hold(batch.stream, guesses, judgement.verdict.held);
   }
-  backdating_.note_hold(batch, judgement.verdict.held);
   add_alone(counters_.batches_passed, 1);
   add_alone(counters_.guesses_confirmed, transaction.guesses());
   add_alone(counters_.guesses_stamped, trial.stamps.passed());
@@ -262,7 +263,11 @@ Status Sequencer::finish_content(Trial& trial) {
   auto job = std::make_shared<ContentJob>(transaction.take_drafts(), state_.pending_chunks(),
                                           state_.store());
   if (job->bytes_to_hash() > kMaxBatchContentBytes) return Error{E2BIG};
-  if (job->bytes_to_hash() <= options_.inline_content_bytes && job->run_from_memory()) {
+  // To judge a mutation a second time takes about as long as to hash a kilobyte.
+  constexpr uint64_t kMutationsPerAllowance = kInlineContentBytes / kKiB;
+  const uint64_t allowances = 1 + transaction.mutations() / kMutationsPerAllowance;
+  if (job->bytes_to_hash() <= allowances * options_.inline_content_bytes &&
+      job->run_from_memory()) {
     transaction.finish(*job);
     return {};
   }

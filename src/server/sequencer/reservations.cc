@@ -15,9 +15,10 @@ Reservations::Key Reservations::key_of(Kind kind, FactKey fact) {
 void Reservations::set_clock(Moment now) {
   now_ = now;
   while (!alarms_.empty() && next_due() <= now) alarms_.extract(alarms_.begin()).mapped()();
+  stamped_.expire(now);
   if (now < next_sweep_) return;
   absl::erase_if(table_, [&](const auto& item) {
-    const bool is_over = item.second.count == 0 && item.second.until < now;
+    const bool is_over = item.second.count == 0 && item.second.ends.until < now;
     if (is_over) held_.give_back(item.second.payer, 1);
     return is_over;
   });
@@ -46,29 +47,46 @@ void Reservations::release(Kind kind, FactKey fact) {
 }
 
 Time Reservations::hold(uint32_t uid, StreamId holder, std::span<const FactKey> facts,
-                        Time wanted) {
+                        std::span<const StampedFacts> stamped, Time wanted) {
   const Time length = std::clamp<Time>(wanted, 0, kLongestHold);
-  const auto is_a_writers_turn = [&](FactKey fact) {
-    const auto turn = turns_.find(fact);
-    return turn != turns_.end() && turn->second > now_;
+  const auto has_a_writers_turn = [&](std::span<const FactKey> some) {
+    return !turns_.empty() && std::ranges::any_of(some, [&](FactKey fact) {
+      const auto turn = turns_.find(fact);
+      return turn != turns_.end() && turn->second > now_;
+    });
   };
-  if (length == 0 || !held_.may_take(uid, facts.size()) ||
-      std::ranges::any_of(facts, is_a_writers_turn))
+  if (length == 0 || !held_.may_take(uid, facts.size()) || !stamped_.may_take(uid, stamped) ||
+      has_a_writers_turn(facts) ||
+      std::ranges::any_of(stamped, has_a_writers_turn, &StampedFacts::facts))
     return 0;
 
-  const Moment until = now_ + std::chrono::nanoseconds(length);
-  size_t added = 0;
-  for (const FactKey fact : facts) {
-    const auto [found, is_new] = table_.try_emplace(key_of(Kind::hold, fact));
-    Entry& entry = found->second;
-    if (is_new) entry.payer = uid, added++;
-    if (std::exchange(entry.holder, holder) != holder) entry.others_until = entry.until;
-    entry.until = std::max(entry.until, until);
-  }
-  held_.take(uid, added);
-  last_hold_ends_ = std::max(last_hold_ends_, until);
-  next_sweep_ = std::min(next_sweep_, now_ + kSweepEvery);
+  const HoldEnds ends{now_ + std::chrono::nanoseconds(length), holder, uid};
+  for (const FactKey fact : facts) add_hold(fact, ends);
+  for (const StampedFacts& some : stamped) stamped_.add(some, ends);
+  last_hold_ends_ = std::max(last_hold_ends_, ends.until);
   return length;
+}
+
+void Reservations::add_hold(FactKey fact, const HoldEnds& ends) {
+  const auto [found, is_new] = table_.try_emplace(key_of(Kind::hold, fact));
+  if (is_new) held_.take(found->second.payer = ends.uid, 1);
+  found->second.ends.add(ends);
+  next_sweep_ = std::min(next_sweep_, now_ + kSweepEvery);
+}
+
+void Reservations::bring_out(Ino folder, FactKey fact) {
+  const HoldEnds* const ends = stamped_.find(folder, fact);
+  if (ends && ends->until > now_) add_hold(fact, *ends);
+}
+
+void Reservations::bring_out(Ino folder, Ino file) {
+  if (!stamped_.any_in(folder)) return;
+  for (const Aspect aspect : {Aspect::access, Aspect::content, Aspect::attributes})
+    bring_out(folder, fact_key(file, aspect));
+}
+
+void Reservations::bring_out(Ino folder, std::string_view name) {
+  if (stamped_.any_in(folder)) bring_out(folder, fact_key(folder, Aspect::name, name));
 }
 
 void Reservations::end_turn(std::span<const FactKey> changes) {
@@ -104,9 +122,7 @@ const void* Reservations::admit_past_holds(WaiterId writer, std::span<const Fact
   Moment free;
   for (const FactKey fact : changes) {
     const auto found = table_.find(key_of(Kind::hold, fact));
-    if (found == table_.end()) continue;
-    const Entry& entry = found->second;
-    free = std::max(free, entry.holder == writer.stream ? entry.others_until : entry.until);
+    if (found != table_.end()) free = std::max(free, found->second.ends.end_for(writer.stream));
   }
   if (free <= now_) return nullptr;
   for (const FactKey fact : changes) turns_[fact] = free + kWritersTurn;

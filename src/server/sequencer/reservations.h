@@ -14,22 +14,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/hash/hash.h>
 
 #include "server/sequencer/sessions.h"
-#include "server/sequencer/shared_room.h"
+#include "server/sequencer/stamps/stamped_holds.h"
 
 namespace ahead::server {
-
-// Stands for what one guess is about. A collision costs a wait, and never an answer.
-enum class FactKey : uint64_t {};
-
-inline FactKey fact_key(Ino ino, Aspect aspect, std::string_view name = {}) {
-  return FactKey{absl::HashOf(ino, aspect, name)};
-}
-// Who holds the flock and fcntl locks on a file.
-inline FactKey fact_key_of_locks(Ino ino) { return FactKey{absl::HashOf(ino)}; }
-inline constexpr FactKey kEveryFact{};
 
 // Which of two batches that are in each other's way goes first: the lower.
 using Seniority = std::pair<Time, StreamId>;
@@ -78,7 +67,12 @@ class Reservations {
   // and find the job's down, all while the verdict is on its way. The job makes sure by its own
   // clock that it was in time, and otherwise has its guesses checked again. A hold needs no
   // release, so a client that is cut off delays a writer once, by at most kLongestHold.
-  Time hold(uint32_t uid, StreamId holder, std::span<const FactKey> facts, Time wanted);
+  Time hold(uint32_t uid, StreamId holder, std::span<const FactKey> facts,
+            std::span<const StampedFacts> stamped, Time wanted);
+  // The holds of stamped facts are known only by their directory. A fact must be brought out of
+  // there before admit() is asked about it, and before its file leaves that directory.
+  void bring_out(Ino folder, Ino file);
+  void bring_out(Ino folder, std::string_view name);
   // For a writer that needs no turn for its next batch, since the holders will be warned of that.
   void end_turn(std::span<const FactKey> changes);
 
@@ -99,9 +93,8 @@ class Reservations {
   // A fact and a kind.
   enum class Key : uint64_t {};
   struct Entry {
-    size_t count = 0;            // of those that last until they are released
-    Moment until, others_until;  // the second is for all streams but `holder`
-    StreamId holder{};
+    size_t count = 0;  // of those that last until they are released
+    HoldEnds ends;
     uint32_t payer = 0;  // of a hold
   };
   struct Waiter {
@@ -116,6 +109,8 @@ class Reservations {
   };
 
   static Key key_of(Kind kind, FactKey fact);
+  void add_hold(FactKey fact, const HoldEnds& ends);
+  void bring_out(Ino folder, FactKey fact);
   const void* admit_past_holds(WaiterId writer, std::span<const FactKey> changes);
   bool is_reserved(Key key) const;
   // Lines the waiter up for the last of its keys that is still reserved, or else wakes it.
@@ -130,6 +125,7 @@ class Reservations {
   size_t reserved_[static_cast<size_t>(Kind::content) + 1] = {};
   static constexpr size_t kMostHeldFacts = 1 << 21;
   SharedRoom held_{kMostHeldFacts};  // including those that are over and not yet swept
+  StampedHolds stamped_;
   std::multimap<Moment, std::function<void()>> alarms_;
 
   std::map<WaiterId, Waiter> queue_;

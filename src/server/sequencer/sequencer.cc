@@ -134,8 +134,12 @@ std::vector<std::string> Sequencer::land(std::span<const std::string> keys,
 
 void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
                        Respond respond) {
+  const auto* const batch = std::get_if<Batch>(&message);
+  const Wants wants = batch ? Wants::of(*batch, options_.volume) : Wants{};
   for (std::shared_ptr<ContentJob> job;;) {
+    set_judged(&wants);
     const Progress progress = try_handle(caller, message, respond, job);
+    set_judged(nullptr);
     if (progress.kind == Progress::Kind::done) return;
     if (job) job->run();
     if (progress.kind != Progress::Kind::waiting) continue;

@@ -109,8 +109,8 @@ class Sequencer {
   bool wants_more(const Caller& caller, const Batch& batch, Wants& wants) {
     return want_rows_behind_moved_stamps(state_, caller.user, batch, wants);
   }
-  // For the next try_handle(), of a batch that is too large to warm() at once. Null after that.
-  void warm_while_judging(const Wants* wants) { state_.warm_while_judging(wants); }
+  // Optional: those of the next try_handle()'s batch. Null after that.
+  void set_judged(const Wants* wants) { state_.set_judged(wants); }
   // Shortly before it handles the batch.
   void warm(const Wants& wants, size_t step) { state_.warm(wants.part(), step); }
   // Whether the batch follows one that did not pass, so that handling it costs next to nothing.

@@ -144,7 +144,7 @@ class BatchStamper {
   // A stamp has passed guesses of names in the folder. StampedReads has each of those.
   void note_search(const InodeRow& folder);
   // Before each mutation. `rest` has the steps that follow it.
-  void look_ahead(const Mutation& mutation, const StepReader& rest);
+  void look_ahead(const Mutation& mutation, const StepWalk& rest);
   // Returns the mutation with the time that it is to have.
   Mutation stamp(const Mutation& mutation, const Plan& plan);
   // As edit() in fs/rules.h, for the mutation that was stamped last.
@@ -165,7 +165,7 @@ class BatchStamper {
   bool is_ahead(Time time) const;
   bool publishes_late(const Mutation& mutation) const;
   bool is_late(const Mutation& mutation, const Plan& plan) const;
-  void begin_carrying(const Mutation& first, StepReader rest);
+  void begin_carrying(const Mutation& first, StepWalk rest);
   // Returns the carrier's own time, which becomes its file's change time.
   Time carry(const Mutation& carrier);
 

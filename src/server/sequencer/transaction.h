@@ -35,8 +35,9 @@ class Transaction final : private View {
   // at the first.
   bool run(Territory& territory, bool foreign_are_checked);
   uint32_t foreign_guesses() const { return foreign_guesses_; }
-  // For reservations, once there is no conflict.
-  std::vector<FactKey> facts_relied_on() const;
+  // For reservations, once there is no conflict. These two leave out what stamps have passed.
+  std::vector<Guess> guesses_checked() const;
+  std::vector<FactKey> facts_relied_on(std::span<const Guess> guesses) const;
   std::vector<FactKey> facts_changed() const;
   std::vector<Ino> folders_passed_through() const;
   // Once there is no conflict: the changes to the files' contents, for a ContentJob.
@@ -118,6 +119,7 @@ class Transaction final : private View {
   const InodeRow* searched_ = nullptr;  // for the last name, if nothing has changed since
 
   std::vector<Conflict> conflicts_;
+  std::vector<uint32_t> checked_;  // the guesses that no stamp has passed, if they may be reserved
   uint32_t foreign_guesses_ = 0;
   uint32_t guesses_ = 0;
   uint32_t mutations_ = 0;

@@ -109,8 +109,8 @@ struct Batch {
   static constexpr uint32_t kEveryGroup = UINT32_MAX;
 
   uint32_t attempt() const { return crossing ? crossing->attempt : 0; }
-  // A hold needs the user's right to each file, and doubts about groups need each file's group.
-  bool may_use_stamps() const { return hold == 0 && doubted_groups.empty(); }
+  // Doubts about groups need each file's group.
+  bool may_use_stamps() const { return doubted_groups.empty(); }
   bool has_stamps() const { return stamps && stamps->folders.size() <= kMaxStampsPerBatch; }
 
   StreamId stream{};

@@ -107,23 +107,23 @@ void StepWriter::add(const Mutation& mutation) {
 }
 
 [[gnu::flatten]] const Step* StepReader::next() {
-  if (decoder_.at_end()) return nullptr;
-  // A copy can stay in registers. The member would be stored again after each byte.
-  Decoder decoder = decoder_;
+  if (place_.rest.empty()) return nullptr;
+  Decoder decoder(place_.rest);  // a member would be stored again after each byte
   uint8_t tag = 0;
   decoder(tag);
   if (tag < kFirstVerb) {
     Guess& guess = step_.emplace<Guess>();
     guess.aspect = Aspect{tag};
     decoder.require(guess.aspect <= kFreeSpace);
-    guess_fields(decoder, guess, context_);
+    guess_fields(decoder, guess, place_.context);
   } else {
     Mutation& mutation = step_.emplace<Mutation>();
     mutation.verb = Verb(tag - kFirstVerb);
-    mutation_fields(decoder, mutation, context_);
+    mutation_fields(decoder, mutation, place_.context);
   }
-  decoder_ = decoder;
-  return malformed() ? nullptr : &step_;
+  place_.rest = decoder.rest();
+  is_malformed_ = !decoder.ok();
+  return is_malformed_ ? nullptr : &step_;
 }
 
 }  // namespace ahead::inline wire

@@ -42,15 +42,23 @@ class StepWriter {
 // The steps borrow from `bytes`.
 class StepReader {
  public:
-  explicit StepReader(std::string_view bytes) : decoder_(bytes) {}
+  // Between two steps.
+  struct Place {
+    std::string_view rest;
+    StepContext context;
+  };
+
+  explicit StepReader(std::string_view bytes) : place_{bytes} {}
 
   // Null at the end, and at malformed input. The step lasts until the next call.
   const Step* next();
-  bool malformed() const { return !decoder_.ok(); }
+  bool malformed() const { return is_malformed_; }
+  const Place& place() const { return place_; }
+  void go_to(const Place& place) { place_ = place; }
 
  private:
-  Decoder decoder_;
-  StepContext context_;
+  Place place_;
+  bool is_malformed_ = false;
   Step step_;
 };
 

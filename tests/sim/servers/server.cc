@@ -245,7 +245,9 @@ void Server::visit(Scheduler::Queue& queue) {
       for (size_t step = 0; step < StateCache::kWarmingSteps; step++) {
         sequencer_->warm(work.wants, step);
       }
+      sequencer_->set_judged(&work.wants);
       progress = sequencer_->try_handle(work.caller, *work.message, work.respond, work.job);
+      sequencer_->set_judged(nullptr);
       if (caller.current) history_.heard(epoch_, caller.session);
       if (!caller.current && work.batch()) count("batches from zombies");
     } else {

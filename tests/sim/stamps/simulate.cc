@@ -1,5 +1,6 @@
 // Twin sequencers get the same batches, one with their stamps and one without. Every verdict must
-// be the same, with its conflicts, times and lateness, and so must every row that they store.
+// be the same, with its conflicts, times, lateness and hold, and must come as soon. So must every
+// row that they store.
 //
 // SIMULATE plants a fault in the stamps: `stale-sums` or `unnoted-reads`.
 #include <deque>
@@ -40,6 +41,7 @@ class Twin final : Log {
     }
   }
   void set_clock(Time time) {
+    now = time;
     sequencer_->set_clock(Clock::time_point(std::chrono::nanoseconds(time)));
     sequencer_->set_time_of_day(kYear2030 + time);
   }
@@ -50,14 +52,25 @@ class Twin final : Log {
   }
   std::optional<ToClient> ask(size_t user, const ToServer& message) {
     heard_.reset();
-    sequencer_->handle(callers_[user], message,
-                       [this](ToClient said) { heard_ = std::move(said); });
+    const auto* const batch = std::get_if<Batch>(&message);
+    const Wants wants = batch ? Wants::of(*batch) : Wants{};
+    Respond respond = [this](ToClient said) { heard_ = std::move(said); };
+    for (std::shared_ptr<ContentJob> job;;) {
+      sequencer_->set_judged(percent(90) ? &wants : nullptr);
+      const auto progress = sequencer_->try_handle(callers_[user], message, respond, job).kind;
+      sequencer_->set_judged(nullptr);
+      if (progress == Sequencer::Progress::Kind::done) break;
+      if (job) job->run();
+      if (progress == Sequencer::Progress::Kind::waiting)
+        set_clock(std::chrono::nanoseconds(sequencer_->next_due().time_since_epoch()).count());
+    }
     commit();
     return heard_;
   }
 
   MemoryStore store;
   Counters counters;
+  Time now = 0;
 
  private:
   void commit() {
@@ -173,6 +186,7 @@ class Trial {
     Batch batch{streams_[user], ++batches_, 0, {}};
     if (clock_ && percent(50))
       batch.date = Date{clock_->epoch, made_at}, batch.dated_steps = steps.count();
+    if (percent(holds_percent_)) batch.hold = (1 + up_to(30'000)) * kMicrosecond;
     batch.steps = std::move(steps).finish();
     const Verdict expected = std::get<Judgement>(*plain_.ask(user, batch)).verdict;
     batch.stamps = client::stamps_for(batch, cache);
@@ -180,6 +194,9 @@ class Trial {
     const Verdict verdict = std::get<Judgement>(*stamped_.ask(user, batch)).verdict;
     trace("batch ", batch.id, " of user ", user, ": outcome ", int(expected.outcome));
     expect(encode(verdict) == encode(expected), "a stamp has changed a verdict");
+    expect(stamped_.now == plain_.now, "a stamp has changed how long a batch waits");
+    count("batches that waited for a hold", std::exchange(time_, plain_.now) != plain_.now);
+    count("holds of stamped batches", batch.stamps && verdict.held > 0);
     clock_ = verdict.clock;
     count(verdict.conflicts.empty()              ? "batches passed"
           : verdict.conflicts[0].is_about_date() ? "late batches"
@@ -258,9 +275,20 @@ class Trial {
     } else {
       change.verb = Verb::write, change.data = "text";
     }
+    // Of a file's several directories, the twins may hold different ones as the way to it.
+    if (links_percent_ > 0 && holds_percent_ > 0 && old &&
+        (is_folder ||
+         (change.verb == Verb::rename && has_folder(cache, change.to_folder, change.to_name))))
+      return;
     steps.add(change);
   }
 
+  static bool has_folder(const SavedFolders& cache, Ino folder, std::string_view name) {
+    const std::optional<Inode> inode = cache.inode(cache.find(folder, name));
+    return inode && inode->is_folder();
+  }
+
+  const uint64_t holds_percent_ = one_of({0, 10, 50});
   const uint64_t cache_bytes_ = one_of({uint64_t{0}, kMiB});
   const uint64_t links_percent_ = one_of({0, 20, 80});
   Twin stamped_{cache_bytes_}, plain_{cache_bytes_};

@@ -41,17 +41,27 @@ TEST_F(ContentJobTest, OnlyASmallWriteThatNeedsNoReadIsHashedInline) {
   const Ino other = ann.new_ino();
   Pending small{ann, batch(ann, {create(Ino::root, "g", other), append(other, "new")})};
   EXPECT_EQ(try_handle(small), Kind::done);
-  Pending needs_a_read{ann, batch(ann, {append(other, "er")})};
+  Pending goes_on{ann, batch(ann, {append(other, "er")})};
+  EXPECT_EQ(try_handle(goes_on), Kind::done);
+  take_over();
+  Pending needs_a_read{ann, batch(ann, {append(other, " still")})};
   EXPECT_EQ(try_handle(needs_a_read), Kind::needs_content);
   Pending too_large{bob, batch(bob, {Mutation{.verb = Verb::write, .ino = file, .data = large}})};
   EXPECT_EQ(try_handle(too_large), Kind::needs_content);
+}
+
+TEST_F(ContentJobTest, ABatchOfManyWritesMayHashMoreInline) {
+  const std::string_view kilobyte = std::string_view(large).substr(0, kKiB);
+  Pending many{ann, batch(ann, std::vector<Step>(500, append(file, kilobyte)))};
+  EXPECT_EQ(try_handle(many), Kind::done);
+  EXPECT_TRUE(content(file) == "old" + large.substr(0, 500 * kKiB));
 }
 
 TEST_F(ContentJobTest, AnotherWriterOfTheFileWaitsAndNobodyElseDoes) {
   Pending first{ann, batch(ann, {append(file, large)})};
   ASSERT_EQ(try_handle(first), Kind::needs_content);
   EXPECT_TRUE(passes(bob, {name_is(Ino::root, "f", file), create(Ino::root, "g", bob.new_ino())}));
-  Pending second{bob, batch(bob, {append(file, "bob")})};
+  Pending second{bob, batch(bob, {append(file, "bob"), append(file, large)})};
   ASSERT_EQ(try_handle(second), Kind::waiting);
   EXPECT_EQ(content(file), "old");
 
@@ -60,7 +70,7 @@ TEST_F(ContentJobTest, AnotherWriterOfTheFileWaitsAndNobodyElseDoes) {
   ASSERT_EQ(try_handle(second), Kind::needs_content);
   second.job->run();
   ASSERT_EQ(try_handle(second), Kind::done);
-  EXPECT_TRUE(content(file) == "old" + large + "bob");
+  EXPECT_TRUE(content(file) == "old" + large + "bob" + large);
 }
 
 TEST_F(ContentJobTest, AGuessThatGoesStaleMeanwhileKeepsTheBytesOffTheDisk) {

@@ -127,7 +127,7 @@ size_t Sequencer::count_guarded_files(const Batch& batch) {
 // A guard may be fenced meanwhile, but nobody else gets one of its locks before the batch is saved.
 bool Sequencer::lock_facts(const Caller& caller, const Batch& batch,
                            const Transaction& transaction) {
-  std::vector<FactKey> facts = transaction.facts_relied_on();
+  std::vector<FactKey> facts = transaction.facts_relied_on(transaction.guesses_checked());
   for (const StreamId guard : batch.guards)
     std::ranges::transform(state_.find(stream_key(guard))->locked, std::back_inserter(facts),
                            fact_key_of_locks);

@@ -3,7 +3,7 @@
 namespace ahead::server {
 namespace {
 
-// Another volume's check takes read locks, which like a hold need the right to each file.
+// Another volume's check takes read locks, which need the right to each file.
 const FolderStamps* usable_stamps(const Caller& caller, const Batch& batch) {
   return batch.may_use_stamps() && batch.has_stamps() && !caller.check.asker ? &*batch.stamps
                                                                              : nullptr;
@@ -57,8 +57,13 @@ StampCheck::StampCheck(const Parts& parts, const Caller& caller, const Batch& ba
 }
 
 StampCheck::~StampCheck() {
-  for (size_t i = 0; i < folders_.size(); i++)
-    parts_.reads.add(stamps_->folders[i].folder, stream_, std::move(folders_[i].reads));
+  for (size_t i = 0; i < folders_.size(); i++) {
+    Folder& folder = folders_[i];
+    if (folder.is_void && (held_for_ == 0 || folder.reads.empty())) continue;
+    parts_.reads.add(stamps_->folders[i].folder, stream_, std::move(folder.reads), held_for_);
+    // Some of those files may have left it.
+    if (folder.is_void) parts_.reads.flush(stamps_->folders[i].folder);
+  }
 }
 
 StampHolds StampCheck::judge(const FolderStamp& stamp, Reach& reach) {
@@ -73,21 +78,27 @@ StampHolds StampCheck::judge(const FolderStamp& stamp, Reach& reach) {
 
 bool StampCheck::passes(uint32_t step, const Guess& guess, Reach& reach) {
   const FolderStamp* const stamp = stamps_ ? stamps_->of_step(step) : nullptr;
+  return stamp && may_stand_for(*stamp, guess) && passes(step, fact_key(guess), &guess, reach);
+}
+
+bool StampCheck::passes(uint32_t step, FactKey fact, const Guess* guess, Reach& reach) {
+  const FolderStamp* const stamp = stamps_ ? stamps_->of_step(step) : nullptr;
   if (!stamp) return false;
   Folder& folder = folders_[stamp - stamps_->folders.data()];
   if (!folder.holds) folder.holds = judge(*stamp, reach);
-  if (guess.aspect != Aspect::name) {
+  if (aspect_of(fact) != Aspect::name) {
     if (folder.holds != StampHolds::wholly) return false;
   } else {
-    if (folder.holds == StampHolds::not_at_all || guess.ino != stamp->folder) return false;
+    if (folder.holds == StampHolds::not_at_all) return false;
     if (!std::exchange(folder.has_been_searched, true)) {
       parts_.stamper.note_search(*parts_.state.find(stamp->folder));
       folder.may_have_late_names = parts_.date_check.note_search(stamp->folder);
     }
-    if (folder.may_have_late_names) parts_.date_check.check(step, guess);
+    if (folder.may_have_late_names && !guess) return false;
+    if (folder.may_have_late_names) parts_.date_check.check(step, *guess);
   }
   if (folder.reads.empty()) folder.reads.reserve(folder.guesses);
-  folder.reads.push_back(StampedReads::read_of(guess));
+  folder.reads.push_back(fact);
   passed_++;
   return true;
 }
@@ -96,7 +107,11 @@ void StampCheck::note_change(const InodeRow& row, bool changes_its_names) {
   if (std::exchange(last_changed_, row.inode.ino) == row.inode.ino && !changes_its_names) return;
   if (row.inode.is_folder()) return void_stamp_of(row.inode.ino);
   if (row.inode.links <= kMaxLinksOfSummedFile) {
-    for (const Home& home : row.homes) void_stamp_of(home.folder);
+    for (const Home& home : row.homes) {
+      void_stamp_of(home.folder);
+      parts_.reservations.bring_out(home.folder, row.inode.ino);
+      if (changes_its_names && passed_ > 0) moved_.emplace_back(home.folder, row.inode.ino);
+    }
   }
   if (changes_its_names) parts_.reads.detach(row.inode.ino);
 }
@@ -104,8 +119,25 @@ void StampCheck::note_change(const InodeRow& row, bool changes_its_names) {
 void StampCheck::void_stamp_of(Ino folder) {
   const auto place = places_.find(folder);
   if (place == places_.end()) return;
-  folders_[place->second].holds = StampHolds::not_at_all;
-  parts_.reads.add(folder, stream_, std::exchange(folders_[place->second].reads, {}));
+  Folder& voided = folders_[place->second];
+  voided.holds = StampHolds::not_at_all;
+  if (!std::exchange(voided.is_void, true)) parts_.reads.add(folder, stream_, voided.reads);
+}
+
+Time StampCheck::hold(std::vector<FactKey> others, Time wanted) {
+  std::vector<StampedFacts> stamped;
+  std::vector<Guess> searches;
+  for (size_t i = 0; i < folders_.size(); i++) {
+    if (folders_[i].reads.empty()) continue;
+    const Ino folder = stamps_->folders[i].folder;
+    stamped.push_back({folder, folders_[i].reads});
+    others.push_back(fact_key(folder, Aspect::access));
+    if (folders_[i].has_been_searched) searches.push_back({Aspect::access, folder});
+  }
+  held_for_ = parts_.reservations.hold(user_.uid, stream_, others, stamped, wanted);
+  parts_.backdating.note_hold(stream_, searches, held_for_);
+  for (const auto& [folder, file] : moved_) parts_.reservations.bring_out(folder, file);
+  return held_for_;
 }
 
 }  // namespace ahead::server

@@ -26,6 +26,8 @@ class StampCheck {
     FolderCounter& counter;
     BatchStamper& stamper;
     DateCheck& date_check;
+    Backdating& backdating;
+    Reservations& reservations;
   };
 
   StampCheck(const Parts& parts, const Caller& caller, const Batch& batch);
@@ -34,9 +36,20 @@ class StampCheck {
 
   // If so, the guess is right, and has been noted as a read and checked against the batch's date.
   bool passes(uint32_t step, const Guess& guess, Reach& reach);
+  // The same for a guess of a StepDigest, unless it takes the guess itself to tell.
+  bool passes(uint32_t step, FactKey fact, Reach& reach) {
+    return passes(step, fact, nullptr, reach);
+  }
   // Before the batch changes the inode. No later guess passes by a stamp that this moves.
   void note_change(const InodeRow& row, bool changes_its_names);
+  void note_change(Ino folder, std::string_view name) {
+    parts_.reservations.bring_out(folder, name);
+  }
   uint32_t passed() const { return passed_; }
+
+  // For a batch that has passed and asks for a hold: `others` are the facts that no stamp has
+  // passed. Returns for how long all are held.
+  Time hold(std::vector<FactKey> others, Time wanted);
 
  private:
   struct Folder {
@@ -44,10 +57,12 @@ class StampCheck {
     bool has_been_searched = false;
     bool may_have_late_names = false;
     uint32_t guesses = 0;
-    std::vector<StampedReads::Read> reads;
+    bool is_void = false;  // the batch has changed something there
+    std::vector<FactKey> reads;
   };
 
   StampHolds judge(const FolderStamp& stamp, Reach& reach);
+  bool passes(uint32_t step, FactKey fact, const Guess* guess, Reach& reach);
   void void_stamp_of(Ino folder);
 
   const Parts parts_;
@@ -58,6 +73,9 @@ class StampCheck {
   absl::flat_hash_map<Ino, size_t> places_;
   Ino last_changed_{};
   uint32_t passed_ = 0;
+  std::vector<std::pair<Ino, Ino>>
+      moved_;  // files whose names it has changed, with their directories
+  Time held_for_ = 0;
 };
 
 }  // namespace ahead::server

@@ -1,11 +1,9 @@
 #include "server/sequencer/stamps/stamped_reads.h"
 
+#include "server/sequencer/backdating.h"
+
 namespace ahead::server {
 namespace {
-
-constexpr int kTableShift = 30;
-constexpr uint64_t kTableBits = uint64_t{3} << kTableShift;
-static_assert(kReadTimeBuckets <= uint64_t{1} << kTableShift);
 
 constexpr size_t kMostBytes = 64 * kMiB, kBytesPerRun = 64;
 // A writer waits while its directory's list is flushed: a third of a millisecond at most.
@@ -16,25 +14,16 @@ constexpr size_t kWholeFolderBuckets = kReadTimeBuckets / 8;
 
 }  // namespace
 
-// As BatchStamper::note_read() and DateCheck::check() would note it.
-StampedReads::Read StampedReads::read_of(const Guess& guess) {
-  const uint64_t table = guess.aspect == Aspect::name     ? names_read
-                         : guess.aspect == Aspect::access ? accesses
-                                                          : reads;
-  const auto fact = static_cast<uint64_t>(ReadTimes::fact_of(guess.ino, guess.name));
-  return Read{(fact & ~kTableBits) | table << kTableShift};
-}
-
 void StampedReads::set_clock(Time now, const Tables& tables) { now_ = now, tables_ = tables; }
 
-void StampedReads::add(Ino folder, StreamId reader, std::vector<Read> reads) {
+void StampedReads::add(Ino folder, StreamId reader, std::vector<FactKey> reads, Time held_for) {
   if (reads.empty() || !tables_[0]) return;
   const auto [at, is_new] = lists_.try_emplace(folder, List{.since = now_});
   if (is_new) order_.emplace_back(now_, folder), bytes_ += kBytesPerRun;
   List& list = at->second;
-  const size_t bytes = kBytesPerRun + reads.capacity() * sizeof(Read);
+  const size_t bytes = kBytesPerRun + reads.capacity() * sizeof(FactKey);
   list.reads += reads.size(), list.bytes += bytes, bytes_ += bytes;
-  list.runs.push_back({reader, now_, std::move(reads)});
+  list.runs.push_back({reader, now_, held_for, std::move(reads)});
   if (list.reads > kMostReadsInList) flush(folder);
   while (bytes_ > kMostBytes) retire_oldest();
 }
@@ -44,9 +33,16 @@ void StampedReads::flush(Ino folder) {
   if (!list) return;
   bytes_ -= list.mapped().bytes;
   for (const Run& run : list.mapped().runs) {
-    for (const Read read : run.reads) {
-      const auto bits = static_cast<uint64_t>(read);
-      tables_[(bits & kTableBits) >> kTableShift]->note(ReadTimes::Fact{bits}, run.reader, run.at);
+    // As BatchStamper::note_read(), DateCheck::check() and Backdating::note_hold() would.
+    for (const FactKey read : run.reads) {
+      const ReadTimes::Fact fact{static_cast<uint64_t>(read)};
+      const Time until = run.at + run.held_for;
+      if (aspect_of(read) == Aspect::access) {
+        tables_[uses]->note(Backdating::of_access(fact), run.reader, until);
+        continue;
+      }
+      tables_[aspect_of(read) == Aspect::name ? names_read : reads]->note(fact, run.reader, run.at);
+      if (run.held_for > 0) tables_[uses]->note(Backdating::of_hold(fact), run.reader, until);
     }
   }
   for (ReadTimes* const table : tables_) table->flush();
@@ -61,7 +57,7 @@ void StampedReads::retire_oldest() {
   if (list->second.runs.back().at > now_ - kLeastLife) return flush(folder);
   if (!whole_folders_) whole_folders_.emplace(kWholeFolderBuckets, 0);
   for (const Run& run : list->second.runs)
-    whole_folders_->note(ReadTimes::fact_of(folder), run.reader, run.at);
+    whole_folders_->note(ReadTimes::fact_of(folder), run.reader, run.at + run.held_for);
   whole_folders_->flush();
   bytes_ -= list->second.bytes;
   lists_.erase(list);

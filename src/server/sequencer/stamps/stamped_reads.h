@@ -11,25 +11,24 @@
 
 #include <deque>
 
-#include "server/sequencer/read_times.h"
+#include "server/sequencer/fact_key.h"
 #include "server/sequencer/state/state_cache.h"
 
 namespace ahead::server {
 
 class StampedReads {
  public:
-  enum Table : uint8_t { reads, names_read, accesses };
+  enum Table : uint8_t { reads, names_read, uses };
   using Tables = std::array<ReadTimes*, 3>;
-
-  // A fact, with its table in two bits that ReadTimes does not look at.
-  enum class Read : uint64_t {};
-  static Read read_of(const Guess& guess);
 
   explicit StampedReads(StateCache& state) : state_(state) {}
 
   // Until the first call nothing is noted. `now` is by the steady clock.
   void set_clock(Time now, const Tables& tables);
-  void add(Ino folder, StreamId reader, std::vector<Read> reads);
+  // Facts that are held for some time count, for dates, as used until then.
+  void add(Ino folder, StreamId reader, std::vector<FactKey> reads, Time held_for = 0);
+  // Notes the directory's reads in the tables.
+  void flush(Ino folder);
 
   // Before a question about the names in this directory, or about this inode. These return the
   // last time at which any stream but `except` may have read it in a list that has been replaced.
@@ -42,8 +41,8 @@ class StampedReads {
  private:
   struct Run {
     StreamId reader{};
-    Time at = 0;
-    std::vector<Read> reads;
+    Time at = 0, held_for = 0;
+    std::vector<FactKey> reads;
   };
   struct List {
     std::vector<Run> runs;
@@ -51,7 +50,6 @@ class StampedReads {
     Time since = 0;
   };
 
-  void flush(Ino folder);
   void retire_oldest();
 
   StateCache& state_;

@@ -52,10 +52,14 @@ class StateCache {
   // Brings them into the processor's cache: a step at a time, from 0, with other work in between.
   static constexpr size_t kWarmingSteps = 5;
   void warm(const Wants::Part& part, size_t step);
+  // What has been worked out about the batch that is being judged, or null.
+  void set_judged(const Wants* wants) { judged_ = wants; }
+  const StepDigest* digest() const { return judged_ ? &judged_->digest : nullptr; }
   // A large batch's rows would not stay there, so they are warmed a little ahead of its steps.
-  void warm_while_judging(const Wants* wants) { judged_ = wants; }
   void warm_ahead_of(uint32_t step) {
-    if (judged_ && step % Wants::kStepsPerStretch == 0) warm_stretches(step);
+    if (step % Wants::kStepsPerStretch == 0 && judged_ &&
+        judged_->rows.size() > Wants::kMostRowsWarmedAtOnce)
+      warm_stretches(step);
   }
 
   // Tentative changes.

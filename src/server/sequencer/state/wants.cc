@@ -75,8 +75,10 @@ Wants Wants::of(const Batch& batch, VolumeId volume) {
     }
   }
   StepReader reader(batch.steps);
-  for (uint32_t index = 0; const Step* const step = index < kMostSteps ? reader.next() : nullptr;
-       index++) {
+  for (uint32_t index = 0; index < kMostSteps; index++) {
+    wants.digest.before(batch, index, reader);
+    const Step* const step = reader.next();
+    if (!step) break;
     if (index > 0 && index % kStepsPerStretch == 0) {
       if (wants.stretches.empty()) wants.stretches.push_back(0);
       wants.stretches.push_back(wants.rows.size());
@@ -84,8 +86,9 @@ Wants Wants::of(const Batch& batch, VolumeId volume) {
     const Guess* const guess = std::get_if<Guess>(step);
     if (!guess) {
       lister.add(std::get<Mutation>(*step));
-    } else if (volume_of(*guess) == volume && !is_behind(batch, index, wants.stamped)) {
-      lister.add(*guess);
+    } else if (volume_of(*guess) == volume) {
+      is_behind(batch, index, wants.stamped) ? wants.digest.add(batch, index, *guess)
+                                             : lister.add(*guess);
     }
   }
   return wants;
@@ -95,11 +98,10 @@ bool Wants::add_behind_stamps(const Batch& batch, const std::vector<bool>& moved
   if (std::ranges::count(moved, true) == 0) return false;
   for (size_t i = 0; i < moved.size(); i++) stamped[i] = stamped[i] && !moved[i];
   Lister lister(*this);
-  StepReader reader(batch.steps);
-  for (uint32_t index = 0; const Step* const step = index < kMostSteps ? reader.next() : nullptr;
-       index++) {
-    const Guess* const guess = std::get_if<Guess>(step);
-    if (guess && is_behind(batch, index, moved)) lister.add(*guess);
+  StepWalk walk(batch, &digest);
+  for (uint32_t index = 0; index < digest.facts.size(); index++) {
+    if (digest.fact_of(index) && is_behind(batch, index, moved))
+      lister.add(std::get<Guess>(*walk.at(index)));
   }
   return true;
 }

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "server/sequencer/stamps/step_digest.h"
 #include "server/store/schema.h"
 
 namespace ahead::server {
@@ -33,6 +34,7 @@ struct Wants {
   };
 
   static constexpr uint32_t kStepsPerStretch = 16;
+  static constexpr size_t kMostRowsWarmedAtOnce = 256;  // more would wait for each other
 
   // Leaves out the rows of guesses that a stamp stands for.
   static Wants of(const Batch& batch, VolumeId volume = {});
@@ -48,13 +50,15 @@ struct Wants {
     return part(stretches[number], stretches[number + 1] - stretches[number]);
   }
   size_t bytes() const {
-    return rows.size() * sizeof(Row) + keys.size() + stretches.size() * sizeof stretches[0];
+    return rows.size() * sizeof(Row) + keys.size() + stretches.size() * sizeof stretches[0] +
+           digest.bytes();
   }
 
   std::vector<Row> rows;
   std::string keys;
   std::vector<uint32_t> stretches;  // the first row of each
   std::vector<bool> stamped;        // by stamp: the rows behind it are still left out
+  StepDigest digest;
 };
 
 }  // namespace ahead::server

@@ -20,7 +20,6 @@ constexpr size_t kGroupsAtOnce = 6;  // all but one wait for the store meanwhile
 constexpr size_t kCrowdBatchesPerTick = 100;
 // So many steps touch most pages of the tables of reads within seconds, as one large build does.
 constexpr size_t kStepBytesPerTickForHugePages = 256 * kKiB;
-constexpr size_t kMostRowsWarmedAtOnce = 256;  // more would wait for each other
 // In an overload the queue is as often before this thread or behind it, so its work counts too.
 constexpr auto kHardWorkPerTick = kTick * 3 / 4;
 
@@ -269,7 +268,7 @@ void SequencerThread::Loop::warm_ahead(const Group& group, size_t next) {
     if (step == 0) prefetch(work.caller.get(), sizeof(Caller));
     if (step == 1) work.caller->streams.prefetch(batch->stream);
     if (step == 3) prefetch(batch->steps.data(), std::min(batch->steps.size(), kMostBytes));
-    if (work.wants.rows.size() <= kMostRowsWarmedAtOnce) sequencer_.warm(work.wants, step);
+    if (work.wants.rows.size() <= Wants::kMostRowsWarmedAtOnce) sequencer_.warm(work.wants, step);
   }
 }
 
@@ -288,10 +287,9 @@ void SequencerThread::Loop::visit(const Group& group, const Visit& next) {
     const uint64_t logged = sequencer_.bytes_logged();
     Sequencer::Progress progress;
     if (work.message) {
-      if (work.wants.rows.size() > kMostRowsWarmedAtOnce)
-        sequencer_.warm_while_judging(&work.wants);
+      sequencer_.set_judged(&work.wants);
       progress = sequencer_.try_handle(work.caller, *work.message, work.respond, work.job);
-      sequencer_.warm_while_judging(nullptr);
+      sequencer_.set_judged(nullptr);
     } else {
       sequencer_.disconnect(*work.caller);
     }

@@ -45,6 +45,7 @@ Status load(const Arguments& arguments) {
   AHEAD_TRY(assign(plan.build_time, arguments.duration("--build-time")));
   if (plan.builds > 0) plan.clients = 0;
   plan.stamps = !arguments.has("--no-stamps");
+  plan.holds = arguments.has("--holds");
   plan.takes_leases = !arguments.has("--no-leases");
   AHEAD_TRY(read_servers(arguments, plan));
   AHEAD_TRY(assign(plan.offices, arguments.number("--offices", 1, 1000)));
@@ -97,6 +98,7 @@ Command load_command() {
        {"--build-time TIME", "Of a full build; 0 is as fast as the servers confirm it", "18s"},
        {"--full PERCENT", "Of the builds; the rest are incremental, or have nothing to do", "50"},
        {"--cold PERCENT", "Of the full builds, which first have an empty cache", "10"},
+       {"--holds", "The builds have their guesses held, as under `ahead run` at a terminal"},
        {"--no-stamps", "The servers check each guess by itself, as for a client of version 12"},
        {"--dial-at-once", "All clients connect at the same moment, and not 64 at a time"},
        {"--engineers N", "Further clients, which give short commands and edit files", "0"},

@@ -34,6 +34,7 @@ struct LoadPlan {
   std::chrono::nanoseconds build_time{};  // of a full build; 0: as fast as the servers confirm it
   bool takes_leases = true;
   bool stamps = true;
+  bool holds = false;
   bool one_folder = false;
   bool dials_at_once = false;
   std::chrono::system_clock::time_point begin;  // at the earliest

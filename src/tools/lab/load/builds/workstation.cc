@@ -243,6 +243,7 @@ void Workstation::send(size_t index) {
   if (const Date date = clock_.earliest(steady_time()); date.epoch != 0 && flags && !was_late_)
     batch.date = date, batch.dated_steps = steps.count();
   was_late_ = false;
+  if (context_.plan.holds && kind_ != Build::checkout) batch.hold = 340 * kMillisecond;
   batch.steps = std::move(steps).finish();
   if (context_.plan.stamps && link_.link(home_.volume()).version() >= kFolderStampsVersion)
     batch.stamps = client::stamps_for(batch, *this);
