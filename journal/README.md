@@ -207,6 +207,7 @@ three entries below are the place to start.
 | [watchers](watchers.md) | How does inotify come to hear of a change that never passed through the kernel? |
 | [stored-closes](stored-closes.md) | How does a watcher learn of a close that it was cut off from? |
 | [load-of-builds](load-of-builds.md) | What load costs the servers what real builds do? |
+| [server-costs](server-costs.md) | What does a build still cost the servers, and what is the floor? |
 | [folder-stamps](folder-stamps.md) | How can the sequencer pass half a million guesses without looking at each file? |
 | [silent-keepers](silent-keepers.md) | How does Ctrl-C end the wait for a lock that a cut-off mount keeps? |
 | [stopping-the-daemon](stopping-the-daemon.md) | What kept a stopped daemon from ending, and how could the next miss a lock's holder? |
