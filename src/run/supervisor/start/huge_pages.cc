@@ -1,21 +1,27 @@
 #include "run/supervisor/start/huge_pages.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include "run/state/job.h"
+#include "run/state/probes.h"
+#include "run/supervisor/start/region.h"
 
 namespace ahead::run {
 namespace {
 
 constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1
-constexpr uint64_t kMostCollapsed = 128 * kMiB;
-constexpr uint64_t kProcessesBetweenLooks = 24;
+constexpr uint64_t kMostCollapsed = 256 * kMiB;
+// Each call first waits for every core, which takes 10 ms on a busy machine.
+constexpr uint64_t kBytesAtOnce = 4 * kHugePage;
+constexpr uint64_t kProcessesBetweenLooks = 24, kFewMappers = 16;
 
-// False if it is worth another try: it fails while a process is faulting on the page.
-bool collapse(uintptr_t address) {
-  auto* page = reinterpret_cast<char*>(address);
-  touch(page);
-  return ::madvise(page, kHugePage, kCollapse) == 0 || errno != EAGAIN;
+uint64_t round_down(uint64_t offset) { return offset / kHugePage * kHugePage; }
+uint64_t round_up(uint64_t offset) { return round_down(offset + kHugePage - 1); }
+
+uint64_t count_mappers() {
+  const JobLock lock;
+  return job().processes.count() + job().checkpoint_count;
 }
 
 // See attach_to_job() in runtime/loader/start.cc. The file begins with the code.
@@ -32,32 +38,70 @@ void copy_runtime_code() {
 
 }  // namespace
 
+HugePages::HugePages(Fd index) : index_(std::move(index)) {
+  if (has_policy(Policy::huge_pages)) keep_up(0);
+}
+
 void HugePages::keep_up(uint64_t processes_started) {
-  if (processes_started < processes_seen_ + kProcessesBetweenLooks || busy_.exchange(true)) return;
-  processes_seen_ = processes_started;
-  worker_.post([this] {
-    if (job().settings.patches_code && !job().has_runtime_code) copy_runtime_code();
-    // Ahead of the heap, while nobody uses the pages.
-    for (const Heap* heap : {&job().heap, &job().bulk}) {
-      const size_t used = heap->end() - heap->start();
-      const size_t ahead =
-          heap == &job().bulk ? std::clamp(used, 4 * kHugePage, 8 * kHugePage) : kHugePage;
-      const size_t end = std::min(heap->end() + ahead, heap->start() + kMostCollapsed);
-      cover(kJobAddress + heap->start(), kJobAddress + end);
-    }
-    while (done_.contains(kJobAddress + job().huge_bytes)) job().huge_bytes += kHugePage;
-    for (off_t start, end = 0; (start = ::lseek(index_.get(), end, SEEK_DATA)) >= 0;) {
-      end = ::lseek(index_.get(), start, SEEK_HOLE);
-      if (end - start >= off_t{kHugePage}) cover(kIndexAddress + start, kIndexAddress + end);
-    }
+  const bool has_spawned = processes_started >= processes_seen_ + kProcessesBetweenLooks;
+  const size_t heaps = job().heap.end() + job().bulk.end();
+  if (probe::kIsSimulated || (!has_spawned && heaps < heaps_seen_ + kHugePage / 2) ||
+      busy_.exchange(true))
+    return;
+  const bool is_first = std::exchange(heaps_seen_, heaps) == 0;
+  if (has_spawned) processes_seen_ = processes_started;
+  worker_.post([this, has_spawned, is_first] {
+    if (has_spawned && job().settings.patches_code && !job().has_runtime_code) copy_runtime_code();
+    keep_ahead_of_heaps();
+    if (has_spawned || is_first) cover_index();
     busy_ = false;
   });
 }
 
-void HugePages::cover(uintptr_t start, uintptr_t end) {
-  for (uintptr_t page = start / kHugePage * kHugePage; page < end; page += kHugePage) {
-    if (!done_.contains(page) && collapse(page)) done_.insert(page);
+void HugePages::keep_ahead_of_heaps() {
+  for (const Heap* heap : {&job().heap, &job().bulk}) {
+    const uint64_t first = round_down(heap->start());
+    for (uint64_t start = first; is_possible_ && start < first + kMostCollapsed;) {
+      const uint64_t mappers = count_mappers();
+      // In one moment each of 32 `cat`s may put a mebibyte through a pipe.
+      const uint64_t lead = std::min(mappers * (heap == &job().bulk ? 128 * kKiB : 8 * kKiB) +
+                                         (heap->end() - heap->start()) / 2,
+                                     16 * kHugePage);
+      if (mappers > kFewMappers) start = std::max(start, round_up(heap->end()));
+      while (tried_.contains(kJobAddress + start)) start += kHugePage;
+      const uint64_t end = std::min(start + kBytesAtOnce, round_up(heap->end() + lead));
+      if (start >= end) break;
+      // The kernel wants one small page in each. A store would map it.
+      for (uint64_t page = start; page < end; page += kHugePage) ::fallocate(kJobFd, 0, page, 1);
+      collapse(kJobAddress + start, kJobAddress + end);
+      start = end;
+    }
   }
+  for (auto page = tried_.find(kJobAddress + job().huge_bytes);
+       page != tried_.end() && page->first == kJobAddress + job().huge_bytes && page->second;
+       ++page)
+    job().huge_bytes += kHugePage;
+}
+
+void HugePages::cover_index() {
+  for (off_t data, hole = 0; (data = ::lseek(index_.get(), hole, SEEK_DATA)) >= 0;) {
+    hole = ::lseek(index_.get(), data, SEEK_HOLE);
+    if (hole - data < off_t{kHugePage}) continue;
+    const uintptr_t end = kIndexAddress + round_up(hole);
+    for (uintptr_t start = kIndexAddress + round_down(data); start < end;) {
+      if (!is_possible_ || count_mappers() > kFewMappers) return;
+      const uintptr_t next = tried_.contains(start) ? start + kHugePage : start + 2 * kBytesAtOnce;
+      if (!tried_.contains(start)) collapse(start, std::min(next, end));
+      start = next;
+    }
+  }
+}
+
+void HugePages::collapse(uintptr_t start, uintptr_t end) {
+  const bool is_huge = ::madvise(reinterpret_cast<void*>(start), end - start, kCollapse) == 0;
+  if (!is_huge && errno == EAGAIN) return;  // a process was faulting on one of them
+  is_possible_ = is_huge || errno != EINVAL || !tried_.empty();
+  for (uintptr_t page = start; page < end; page += kHugePage) tried_[page] = is_huge;
 }
 
 }  // namespace ahead::run
