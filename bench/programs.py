@@ -9,8 +9,8 @@ from harness import local
 SAMPLES = Path(__file__).with_name("samples")
 
 
-def warm_runs(lab, runs, name, create, script, reset="true", check=None):
-    twin, office, row = Twin(lab, "flow", create), lab.client("office", milliseconds(RTT)), Times(name, 1.3)
+def warm_runs(lab, runs, name, create, script, reset="true", check=None, bar=1.3):
+    twin, office, row = Twin(lab, "flow", create), lab.client("office", milliseconds(RTT)), Times(name, bar)
     for counted in [Times("first")] + [row] * runs:
         twin.both(reset)
         twin.time(counted, office, script, check=check)
@@ -30,7 +30,26 @@ def configure(lab, options):
 def verilator(lab, options):
     """Six simulations, verilated, compiled and run"""
     return warm_runs(lab, options.runs, "A Verilator regression", lambda folder: shutil.copytree(SAMPLES, folder, dirs_exist_ok=True),
-                     f"{options.make} -f regression.mk", "rm -rf out", "cat out/*.log")
+                     f"{options.make} -f regression.mk", "rm -rf out", "cat out/*.log", bar=1.03)
+
+
+CPP_MAKEFILE = """\
+FOLDERS := fs wire/protocol wire/local run/state run/supervisor/batches run/supervisor/output run/supervisor/undo
+out/all.a: $(patsubst src/%.cc,out/%.o,$(sort $(wildcard $(FOLDERS:%=src/%/*.cc))))
+\tar rcsD $@ $^
+out/%.o: src/%.cc
+\tmkdir -p $(@D) && $(CXX) -std=c++20 -O2 -w -frandom-seed=$< -MMD -Isrc -c $< -o $@
+"""
+
+
+@benchmark
+def cpp(lab, options):
+    """A full build of real C++: a part of this project"""
+    def create(folder):
+        shutil.copytree(Path(__file__).resolve().parents[1] / "src", folder / "src")
+        (folder / "Makefile").write_text(CPP_MAKEFILE)
+
+    return warm_runs(lab, options.runs, "A C++ build", create, options.make, "rm -rf out", "cksum out/all.a", bar=1.03)
 
 
 IMPORTS = """PYTHONHOME=$PWD bin/python3 -c 'if True:
