@@ -17,7 +17,7 @@ for turn in range(40):
     open(f"trace{turn % 4}", "w").write(str(turn)); os.stat("Makefile")'"""
 # Each is tried only on the work that it could matter to.
 SWITCHES = {
-    "full": "whole-turns stride large-gap spare-spawns zygotes only-child while-idle before-growing hang-back huge-pages",
+    "full": "whole-turns stride large-gap spare-spawns zygotes only-child while-idle before-growing hang-back huge-pages huge-heaps",
     "incremental": "keep-place before-growing",
     "serial": "made-by-parent while-idle zygotes only-child spare-spawns stride",
     "large": "large-gap linger",

@@ -31,13 +31,14 @@ enum class Policy : uint8_t {
   hang_back,       // a pipe's reader lets a busy writer finish, which then needs only one
   keep_place,      // a pipe's reader keeps its place in line while it takes one
   huge_pages,      // the job's shared memory is made of them, which makes each fork cheaper
+  huge_heaps,      // so are large heaps: see run/runtime/mm/huge_heaps.h
   kCount,
 };
 
 inline constexpr std::string_view kPolicyNames[] = {
     "stride",    "large-gap",  "linger",         "spare-spawns", "whole-turns",
     "zygotes",   "only-child", "made-by-parent", "while-idle",   "before-growing",
-    "hang-back", "keep-place", "huge-pages"};
+    "hang-back", "keep-place", "huge-pages",     "huge-heaps"};
 static_assert(std::size(kPolicyNames) == static_cast<size_t>(Policy::kCount));
 
 // All zeros has every policy on.

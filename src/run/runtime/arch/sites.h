@@ -25,7 +25,7 @@ inline bool is_fast_call(uint64_t number) {
           SYS_fchown,     SYS_utimensat, SYS_umask,      SYS_rt_sigaction, SYS_rt_sigprocmask,
           SYS_getpid,     SYS_prlimit64, SYS_wait4,      SYS_rseq,         SYS_clone3,
           SYS_setresuid,  SYS_getppid,   SYS_arch_prctl, SYS_chdir,        SYS_set_tid_address,
-          SYS_execve})
+          SYS_execve,     SYS_brk})
       table[call] = true;
     return table;
   }();

@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/loader/elf.h"
+#include "run/runtime/mm/huge_heaps.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/named_mappings.h"
 #include "run/runtime/syscalls/open.h"
@@ -95,7 +96,7 @@ long load_interpreter(int program_fd, const ElfImage& image, Loaded& loaded) {
 uint64_t start_of_heap(const Loaded& main) {
   const uint64_t runtimes = sys(SYS_brk, 0);
   const uint64_t gap = (runtimes - round_up(as_word(_end), kPage)) % kGiB;
-  return main.image.relocatable ? runtimes : main.image.end + gap;
+  return place_heap(main.image.relocatable ? runtimes : main.image.end + gap);
 }
 
 // The kernel has noted all this of the runtime. It goes by it for brk, core files, /proc/PID/auxv

@@ -1,5 +1,6 @@
 #include "run/runtime/syscalls/named_mappings.h"
 
+#include "run/runtime/mm/huge_heaps.h"
 #include "run/runtime/mm/table.h"
 #include "run/runtime/syscalls/memory.h"
 #include "run/runtime/vfs/file_names.h"
@@ -45,6 +46,7 @@ long map_and_name(void* address, size_t length, int protection, int flags, int f
     AHEAD_PASS(note_name_for_explaining(name.file));
   if (is_shared && protection & PROT_WRITE && holds_java_counters(fd, file)) return -ENODEV;
   const long result = sys_mmap(address, length, protection, flags, fd, offset);
+  offer_huge_pages(result, length, protection, flags);
   if (result < 0 || !program().mappings) return result;
   name.start = reinterpret_cast<char*>(result), name.end = name.start + whole_pages(length);
   if (const std::span<Mapping> listed = mappings_in(name.start, length); !listed.empty()) {

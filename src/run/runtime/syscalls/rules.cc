@@ -6,6 +6,7 @@
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/upcalls.h"
+#include "run/runtime/mm/huge_heaps.h"
 #include "run/runtime/syscalls/async_io.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/groups.h"
@@ -82,7 +83,7 @@ using enum Rule::Treatment;
 // clang-format off
 constexpr Rule kRules[] = {
     // Memory. The filter lets private anonymous mmap through, and munmap, mprotect, msync and madvise nearly always.
-    UNTRAPPED(brk), OWN(undoable, munmap) | kChangesOpenFiles | kFinishesWrites, OWN(harmless, mprotect),
+    OWN(harmless, brk), OWN(undoable, munmap) | kChangesOpenFiles | kFinishesWrites, OWN(harmless, mprotect),
     OWN(harmless, mremap), Rule{SYS_mincore, "mincore", untrapped, handle<sys_mincore>, "", true},
     BY(undoable, msync, sys_msync) | kFinishesWrites, OWN(waits, mlock),
     BY(waits, mlock2, sys_mlock),
