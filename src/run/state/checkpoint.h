@@ -86,6 +86,12 @@ struct Checkpoint {
   Time noticed = 0;              // by the supervisor
   uint64_t signals_due = 0;      // from outside: they ended the process, or came after it had ended
 
+  // For Process::may_hear_from(). The first is the place of the checkpoint that another process had
+  // when it first saw an effect made since this one. The second is when this process last heard
+  // from anybody on a checkpoint whose effects had been seen.
+  Position seers_checkpoint = 0;
+  Position heard_though_seen = 0;
+
   // For Form::of_zygote.
   Zygote* zygote = nullptr;
   Handoff* start = nullptr;

@@ -8,6 +8,24 @@
 #include "run/state/large_checkpoints.h"
 
 namespace ahead::run {
+namespace {
+
+// As `cksum` does in `cat * | cksum`, whose reads `cat` has relied on for room. If cksum has read
+// wrong bytes, both go back anyway. On its old checkpoint cksum takes cat further back, which harms
+// nobody unless a third process has seen what cat has done since, or an outside effect fails, which
+// may be after the batch is saved. The two must not both rely on this, or each would take the other
+// back further still. See journal/forks-of-a-pipeline.md.
+bool sees_only_its_seer(const Process& me) {
+  const Process& seer = *me.seer;
+  const Position as_far_as = me.checkpoint->seers_checkpoint;
+  const Journal& journal = job().journal;
+  return seer.seer == &me && seer.others_saw < as_far_as && seer.checkpoint &&
+         seer.checkpoint->heard_though_seen < as_far_as && as_far_as > journal.last_rollback &&
+         me.checkpoint->at > journal.last_rollback && seer.rollback_count == 0 &&
+         std::max(me.antecedents.risk, seer.antecedents.risk) <= journal.confirmed;
+}
+
+}  // namespace
 
 bool Checkpoint::is_being_made() const {
   return form == Form::of_zygote ? zygote->pid == 0 || !start->is_filled : awaits_fork();
@@ -73,7 +91,7 @@ const Process* Process::may_hear_from() const {
   if (!in_open_batch || others_saw >= checkpoint->at || seer_saw < checkpoint->at) return nullptr;
   const bool newborn = seer->parent == this && seer->born_at > checkpoint->at;
   const bool starts_over = seer->checkpoints_taken <= 1 && !seer->start_was_seen;
-  return newborn && starts_over ? seer : nullptr;
+  return (newborn && starts_over) || sees_only_its_seer(*this) ? seer : nullptr;
 }
 
 bool Process::may_risk_effect() const { return may_guess() && last_irreversible < checkpoint->at; }
@@ -124,6 +142,8 @@ void Process::expire_checkpoint() {
 
 void Process::expire_checkpoint(const Process& by, Position effect) {
   start_was_seen |= &by != parent && (!checkpoint || effect < checkpoint->at);
+  if (checkpoint && std::max(seer_saw, others_saw) < checkpoint->at)
+    checkpoint->seers_checkpoint = by.checkpoint ? by.checkpoint->at : 0;
   if (seer != &by) others_saw = std::max(others_saw, std::min(effect, seer_saw));
   if (effect >= seer_saw) {
     seer = &by;
@@ -288,7 +308,8 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Form form, uint64_t cost) {
            .form = form,
            .at = job().journal.tick(),
            .saved = save(),
-           .follows_guesses = speculative()};
+           .follows_guesses = speculative(),
+           .heard_though_seen = checkpoint ? checkpoint->heard_though_seen : 0};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;
   checkpoint = &added;

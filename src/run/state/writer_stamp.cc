@@ -100,6 +100,7 @@ bool WriterStamp::observe(Process& observer, Key fact) {
     knower_ = &observer;
     known_at_ = edge.at;
     observer.depend_through(edge.at);
+    if (!observer.may_guess()) observer.checkpoint->heard_though_seen = edge.at;
   } else {
     // Its output must still not overtake the maker's.
     observer.horizon = std::max(observer.horizon, std::min(at_, confirmed));
