@@ -12,7 +12,8 @@ groups:
           action: "`ahead cluster status` says how many more may fail."
       - alert: AheadVolumeHasNoSequencer
         expr: >
-          max by (volume) (ahead_volume_sequencer) == 0 or absent(ahead_volume_sequencer{volume="0"})
+          (max by (volume) (ahead_volume_sequencer) == 0 unless min by (volume) (ahead_volume_asleep) == 1)
+          or absent(ahead_volume_sequencer{volume="0"})
           or (max by (volume) (ahead_volume_exists) unless max by (volume) (ahead_volume_sequencer))
         for: 1m
         labels: {severity: critical}
@@ -20,7 +21,9 @@ groups:
           summary: "Volume {{ $labels.volume }} has no sequencer, so all work in it waits."
           action: "Bring a majority of its group back. `ahead volume list` says which servers those are."
       - alert: AheadSequencerKeepsChanging
-        expr: sum by (volume) (changes(ahead_volume_sequencer[15m])) > 8
+        expr: >
+          sum by (volume) (changes(ahead_volume_sequencer[15m])) > 8
+          unless max by (volume) (max_over_time(ahead_volume_asleep[15m])) == 1
         labels: {severity: warning}
         annotations:
           summary: "The sequencer of volume {{ $labels.volume }} keeps changing, and each change stalls its users."
@@ -33,13 +36,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is over five minutes behind in volume {{ $labels.volume }}."
           action: "It may be copying a store. If not, look at its disk and its log."
+      - alert: AheadDiskIsSlow
+        expr: ahead_disk_sync_seconds > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes over 100 ms to sync."
+          action: "Saves go at its pace once another server is down. Replace it before you stop any."
+      - alert: AheadVolumeIsFull
+        expr: max by (volume) (ahead_volume_full) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes to volume {{ $labels.volume }} get ENOSPC."
+          action: "`ahead volume list` says which volumes hold or reserve its group's disks."
       - alert: AheadDiskIsFull
         expr: ahead_disk_free_bytes < 2 * 1024 ^ 3
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has under 2 GiB free. At 1 GiB writes fail."
-          action: "Delete snapshots or files, or move a volume to another group."
+          action: "Delete files or snapshots, or move a volume. `ahead snapshot list` says what each would free."
       - alert: AheadDiskIsFilling
         expr: predict_linear(ahead_disk_free_bytes[6h], 24 * 3600) < 0
         for: 1h
@@ -74,7 +91,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The sequencer of volume {{ $labels.volume }} has no time to spare."
-          action: "It is one thread. Give a busy project a volume of its own."
+          action: "It is one thread. `ahead cluster top` says who keeps it busy."
       - alert: AheadAnswersAreSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(ahead_stage_seconds_bucket{stage="whole"}[5m]))) > 0.25
         for: 10m

@@ -96,7 +96,8 @@ inline constexpr size_t kLeastOmittedBytes =
     2 * kKiB;                                    // a shorter block is sent, however well known
 inline constexpr size_t kMaxPinnedOrigins = 16;  // of one connection
 inline constexpr int kPinnedOriginSeconds = 60;
-inline constexpr uint32_t kMaxVolumes = 256;
+// In a share's whole life. The inodes of the first 256 are numbered otherwise: see fs/volume.h.
+inline constexpr uint32_t kEarlyVolumes = 256, kMaxVolumes = kEarlyVolumes + 16'384;
 // A client that has been away for more of a volume's sequencers than this starts afresh.
 inline constexpr size_t kMaxRememberedTerms = 4096;
 inline constexpr size_t kMaxVolumeDepth = 64;  // folders above a volume's root, in one volume

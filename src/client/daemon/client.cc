@@ -259,7 +259,7 @@ class Daemon final : public Client {
   }
 
   Result<Ino> new_ino(Ino folder) override {
-    const auto number = take_number(inos_);
+    const auto number = take_number(inos_, volume_of(folder));
     AHEAD_TRY(number);
     return in_volume(volume_of(folder), *number);
   }
@@ -445,9 +445,9 @@ class Daemon final : public Client {
     return wait_for<T>([&](auto done) { asio::post(io_, [start, done] { start(done); }); });
   }
 
-  Result<uint64_t> take_number(Numbers& numbers) {
+  Result<uint64_t> take_number(Numbers& numbers, VolumeId volume = {}) {
     const std::lock_guard lock(numbers.mutex);
-    if (numbers.left.count == 0) {
+    if (numbers.left.count == 0 || !fits_in(volume, numbers.left.first)) {
       const auto more =
           call<Result<InoRange>>([&](auto done) { engine_.take_numbers(kMountInos, done); });
       AHEAD_TRY(more);

@@ -39,6 +39,7 @@ void CloseReports::send() {
 void CloseReports::send(VolumeId id, Volume& volume) {
   if (has_stopped_ || volume.is_waiting || volume.unsent.empty()) return;
   Link& link = router_.link(id);
+  link.note_use();
   if (!link.is_connected()) return send_later();
   TellOfCloses news;
   while (!volume.unsent.empty() && news.files.size() < kInodesKeptOpenAtOnce) {

@@ -56,43 +56,48 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       held_locks_(config.notes_folder() + "/locks"),
       closed_files_(io, std::bind_front(&Engine::tell_of_closes, this),
                     std::bind_front(&CloseReports::note, &close_reports_)),
-      router_(io, {.tls = std::move(tls),
-                   .servers = config.servers,
-                   .patience = config.patience,
-                   .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
-                   .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
-                   .on_leases =
-                       [this](VolumeId volume, const LeaseNews& news) {
-                         follow_a_live_link();
-                         read_leases_.receive(volume, news);
-                       },
-                   .on_trouble = on_news_,
-                   .on_timing = [this] { read_leases_.note_clock_offset(clock_offset_for_jobs()); },
-                   .on_fullness = [this](VolumeId volume,
-                                         bool is_full) { rooms_.note_fullness(volume, is_full); },
-                   .discover_servers = config.discover_servers,
-                   .members = load_members(config),
-                   .on_members =
-                       [config](VolumeId volume, const std::vector<std::string>& members) {
-                         if (volume == VolumeId::root) save_members(config, members);
-                       },
-                   .handles_for = std::bind_front(&Engine::handles_for, this),
-                   .doubts_about = std::bind_front(&GroupHistory::doubts_about, &groups_),
-                   .deadlines_in = std::bind_front(&Engine::deadlines_in, this),
-                   .is_patient = std::bind_front(&JobDeadlines::is_patient, &job_deadlines_),
-                   .packer = &packer_,
-                   .wants_office_keys = !config.office_cache.empty(),
-                   .seen_earlier = cache.saved_points(),
-                   .on_lost_with_site = std::bind_front(&Engine::leave_note_of_losses, this),
-                   .on_warning =
-                       [this](VolumeId volume, Warning warning) {
-                         warnings_.receive(volume, std::move(warning));
-                       },
-                   .on_warning_end =
-                       [this](VolumeId volume, WarningEnd end) {
-                         cache_filler_.take_hint(end.facts);
-                         warnings_.receive(volume, end);
-                       }}),
+      router_(
+          io,
+          {.tls = std::move(tls),
+           .servers = config.servers,
+           .patience = config.patience,
+           .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
+           .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
+           .on_leases =
+               [this](VolumeId volume, const LeaseNews& news) {
+                 follow_a_live_link();
+                 read_leases_.receive(volume, news);
+               },
+           .on_trouble = on_news_,
+           .on_timing = [this] { read_leases_.note_clock_offset(clock_offset_for_jobs()); },
+           .on_fullness = [this](VolumeId volume,
+                                 bool is_full) { rooms_.note_fullness(volume, is_full); },
+           .discover_servers = config.discover_servers,
+           .members = load_members(config),
+           .on_members =
+               [config](VolumeId volume, const std::vector<std::string>& members) {
+                 if (volume == VolumeId::root) save_members(config, members);
+               },
+           .handles_for = std::bind_front(&Engine::handles_for, this),
+           .doubts_about = std::bind_front(&GroupHistory::doubts_about, &groups_),
+           .deadlines_in = std::bind_front(&Engine::deadlines_in, this),
+           .is_patient = std::bind_front(&JobDeadlines::is_patient, &job_deadlines_),
+           .packer = &packer_,
+           .wants_office_keys = !config.office_cache.empty(),
+           .seen_earlier = cache.saved_points(),
+           .on_lost_with_site = std::bind_front(&Engine::leave_note_of_losses, this),
+           .on_warning = [this](VolumeId volume,
+                                Warning warning) { warnings_.receive(volume, std::move(warning)); },
+           .on_warning_end =
+               [this](VolumeId volume, WarningEnd end) {
+                 cache_filler_.take_hint(end.facts);
+                 warnings_.receive(volume, end);
+               },
+           .may_rest =
+               [this](VolumeId volume, bool) {
+                 return std::ranges::none_of(
+                     held_, [volume](const auto& open) { return volume_of(open.first) == volume; });
+               }}),
       notes_folder_(config.notes_folder()),
       close_reports_(io, router_),
       office_(io, config.office_cache),
@@ -166,7 +171,8 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
 
 // What is out of reach stays in the cache, from which a running program may still take its pages.
 void Engine::refresh(FetchInodes inodes, std::function<void(Result<Refreshed>)> done) {
-  const Link& link = router_.link(volume_of(inodes.inos.at(0)));
+  Link& link = router_.link(volume_of(inodes.inos.at(0)));
+  link.note_use();
   if (!link.is_connected() || !link.trouble().empty()) return done(Error{EAGAIN});
   router_.ask(std::move(inodes), Lane::urgent,
               [this, done = std::move(done), found = Refreshed()](Reply reply) mutable {
@@ -460,43 +466,11 @@ void Engine::note_space(VolumeId volume, const std::optional<Space>& space) {
       can_be_guessed ? figure_of(*space).value() : 0;
 }
 
-void Engine::take_numbers(uint64_t count, std::function<void(Result<InoRange>)> done) {
-  takers_.push_back({count, std::move(done)});
-  serve_takers();
-}
-
-void Engine::serve_takers() {
-  constexpr uint64_t kRationedInos = 32;
-  while (!takers_.empty() && !leases_.empty()) {
-    InoRange& lease = leases_.front();
-    // Only the root volume has more, and it may be down for long.
-    const uint64_t count = std::min(takers_.front().count, leasing_ ? kRationedInos : kLeaseInos);
-    if (lease.count < count) {
-      leases_.pop_front();
-      continue;
-    }
-    const Taker taker = std::move(takers_.front());
-    takers_.pop_front();
-    lease.count -= count;
-    taker.done(InoRange{std::exchange(lease.first, lease.first + count), count});
-  }
-  if (leasing_ || (!leases_.empty() && leases_.back().count > kLeaseInos / 2)) return;
-  leasing_ = true;
-  router_.ask(LeaseInos{}, Lane::urgent, [this](Reply reply) {
-    leasing_ = false;
-    if (!reply.lease) {
-      for (const Taker& taker : std::exchange(takers_, {})) taker.done(explain(EIO));
-      return;
-    }
-    leases_.push_back({static_cast<uint64_t>(*reply.lease), kLeaseInos});
-    serve_takers();
-  });
-}
-
 void Engine::hold(Ino ino) {
   held_[ino]++;
   origins_.note_opened(ino);
   cache_.index().mark_used(ino);
+  router_.note_use_of(volume_of(ino));
   if (!keeping_open_) keep_open_later();
 }
 

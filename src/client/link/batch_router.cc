@@ -296,12 +296,21 @@ std::set<VolumeId> BatchRouter::volumes_locked_by(StreamId id) const {
   return volumes_locked_by(found->second, found->second.open.size());
 }
 
+bool BatchRouter::has_work_in(VolumeId volume) const {
+  return std::ranges::any_of(streams_, [&](const auto& stream) {
+    return volumes_locked_by(stream.first).contains(volume) ||
+           volumes_awaited_by(stream.first).contains(volume);
+  });
+}
+
 std::set<VolumeId> BatchRouter::volumes_locked_by(const Stream& holder, size_t batches) {
   std::set<VolumeId> volumes;
   for (auto at = holder.locks.begin(); at != holder.locks.end();) {
     const VolumeId volume = volume_of(std::get<Ino>(*at));
     volumes.insert(volume);
-    at = holder.locks.lower_bound({in_volume(VolumeId{uint32_t(volume) + 1}, 0), 0, false});
+    // Numbers that differ only below kLaterVolumeShift are of one volume.
+    const uint64_t last = static_cast<uint64_t>(std::get<Ino>(*at)) | (kShortLeaseInos - 1);
+    at = holder.locks.lower_bound({Ino{last + 1}, 0, false});
   }
   for (size_t earlier = 0; earlier < batches; earlier++) {
     for (const auto& [lock, is_taken] : holder.open[earlier].locks) {

@@ -64,6 +64,8 @@ class BatchRouter {
   std::set<VolumeId> volumes_awaited_by(StreamId id) const;
   // With those in which a batch that has no verdict yet may have taken a lock.
   std::set<VolumeId> volumes_locked_by(StreamId id) const;
+  // Whether any stream has a lock there, or a batch for it.
+  bool has_work_in(VolumeId volume) const;
 
  private:
   // A file, an owner within the stream, and whether it is a flock.

@@ -66,6 +66,7 @@ void Link::ask(Request::Question question, Lane lane, Session::OnReply on_reply)
 }
 
 void Link::route(const std::shared_ptr<Asking>& asking) {
+  note_use();
   Session::OnReply take = std::bind_front(&Link::on_reply, this, asking);
   Request request{.question = asking->question,
                   .bulk = asking->lane == Lane::bulk,
@@ -76,6 +77,7 @@ void Link::route(const std::shared_ptr<Asking>& asking) {
 }
 
 void Link::on_reply(const std::shared_ptr<Asking>& asking, Reply reply) {
+  note_use();
   // A request is sent again after a reconnect, to a server that has seen none of its handles.
   if (std::exchange(asking->presented_to, welcomes_) != welcomes_) {
     asking->presented = {};
@@ -111,6 +113,9 @@ void Link::ask_sequencer(Request request, Session::OnReply on_reply) {
 }
 
 void Link::tell(const ToServer& message) {
+  // Leases lapse by themselves, so giving one back is not worth a connection.
+  const auto* const leases = std::get_if<KeepLeases>(&message);
+  if (!leases || leases->asked_at != 0) note_use();
   if (!current_) return;
   // A job can send these without end, and nothing answers them. A lost one costs only time.
   if (std::holds_alternative<AskWarnings>(message) &&
@@ -120,6 +125,7 @@ void Link::tell(const ToServer& message) {
 }
 
 void Link::watch(std::vector<Ino> folders) {
+  note_use();
   if (!replica_.watch(folders)) tell(Watch{std::move(folders)});
 }
 
@@ -336,6 +342,7 @@ void Link::on_pong(Line& line, const Pong& pong) {
   if (&line != current_) return;
   note_cluster(pong);
   if (!session_.waiting()) last_contact_ = Clock::now();
+  consider_resting(pong.is_idle);
 }
 
 // Both change under a connection that lasts: by the upgrade of a follower, or its replacement.

@@ -71,6 +71,9 @@ class Link {
     // Needed by those who send AskWarnings.
     std::function<void(VolumeId, Warning)> on_warning;
     std::function<void(VolumeId, WarningEnd)> on_warning_end;
+    // Whether it may hang up until there is work, so that the volume can fall asleep. The flag says
+    // that the sequencer has asked for that.
+    std::function<bool(VolumeId, bool is_asked)> may_rest = [](VolumeId, bool) { return false; };
     Dialer dialer = dial;
   };
 
@@ -87,6 +90,9 @@ class Link {
   // Keeps these inodes for another grace period, if they have been removed.
   void keep_open(std::vector<Ino> inos);
   void measure_round_trip();
+  // Has it connect if it has hung up for want of work, and keep from hanging up for a while.
+  void note_use();
+  bool is_resting() const { return is_resting_; }
   // Fails all work, now and from now on.
   void stop(Error why);
   // Shows each server the writ of `Options::promotion`, and hangs up. With `for_good` it dials no
@@ -177,6 +183,7 @@ class Link {
   std::vector<std::string> addresses_for_reading() const;
 
   void expect_answer();
+  void consider_resting(bool is_asked);
   void keep_locks_within(Clock::duration lease);
   void tick_in(Clock::duration delay);
   void tick();
@@ -224,7 +231,8 @@ class Link {
   bool trouble_held_up_work_ = false;  // when on_trouble was last called
   Error failure_;
   Clock::time_point gave_up_at_;
-  bool stopped_ = false, has_left_ = false;
+  bool stopped_ = false, has_left_ = false, is_resting_ = false;
+  Clock::time_point last_used_ = Clock::now();
   std::optional<uint64_t> at_standby_;
   uint64_t closed_sent_ = 0, closed_received_ = 0;
 };

@@ -18,6 +18,7 @@ constexpr auto kRedialAfter = 3s;    // of silence: TCP's own retries back off f
 constexpr auto kAbandonAfter = 45s;  // of silence: opening a connection takes three round trips
 // Beyond three. A configured address of that server would have connected, or answered, sooner.
 constexpr auto kFollowHintAfter = 200ms, kFollowHintFromQueueAfter = 3000ms;
+constexpr auto kRestAfter = 3s;      // longer than between two checks of a watched file
 constexpr auto kShortPatience = 5s;  // once an outage has outlasted the full one
 // Once TCP has connected, a handshake only waits for its turn, and a second would wait behind it.
 constexpr auto kRedialFromQueueAfter = 20s;
@@ -26,7 +27,28 @@ constexpr auto kAskEverybodyAfter = 1s, kAskEverybodyFromQueueAfter = 5s;
 
 }  // namespace
 
+void Link::note_use() {
+  last_used_ = Clock::now();
+  if (!std::exchange(is_resting_, false)) return;
+  last_contact_ = last_used_;
+  for (Server& server : servers_) server = {.address = server.address};
+  tick_in(0s);
+}
+
+// To the rest of the client this is a connection that was lost, and comes back when it is needed.
+void Link::consider_resting(bool is_asked) {
+  if (session_.waiting() || Clock::now() - last_used_ < kRestAfter ||
+      !options_.may_rest(options_.volume, is_asked))
+    return;
+  is_resting_ = true;
+  for (Line& line : lines_) {
+    if (!line.closed) close(line);
+  }
+  set_trouble("");
+}
+
 void Link::expect_answer() {
+  note_use();
   if (session_.waiting()) return;
   awaited_since_ = Clock::now();
   tick_in(stopped_ ? 0ms : kBusyTick);
@@ -57,6 +79,7 @@ void Link::tick() {
     return;
   }
   if (has_left_) return set_trouble("the standby has been promoted, and this client starts afresh");
+  if (is_resting_) return;
   const Clock::time_point now = Clock::now();
   const Clock::duration waited = session_.waiting() ? now - awaited_since_ : 0s;
   const Clock::duration silent =

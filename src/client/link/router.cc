@@ -75,11 +75,21 @@ Link& Router::link(VolumeId volume) {
   // Batches for any volume may carry guesses about that one.
   options.on_gone_back = std::bind_front(&Router::stop, this);
   options.promotion = &promotion_;
+  options.may_rest = std::bind_front(&Router::may_rest, this);
   options.on_promotion = std::bind_front(&Router::follow_promotion, this);
   Link& made = links_.try_emplace(volume, io_, std::move(options)).first->second;
   if (stopped_) made.stop(*stopped_);
   if (has_lost_with_site_) made.leave_site(true);
   return made;
+}
+
+// Locks last only while the sequencer hears from the client.
+bool Router::may_rest(VolumeId volume, bool is_asked) const {
+  const auto are_too_many = [this] {
+    return links_.size() > kMostConnectedLinks && sum(&Link::is_connected) > kMostConnectedLinks;
+  };
+  return volume != options_.volume && volume != VolumeId::root && (is_asked || are_too_many()) &&
+         !batches_.has_work_in(volume) && options_.may_rest(volume, is_asked);
 }
 
 // All the configured ones may have been replaced since this client started, or be down.

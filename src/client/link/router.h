@@ -26,6 +26,12 @@ class Router {
     if (links_.size() < kMostIdleLinks) link(volume);
   }
 
+  void note_use_of(VolumeId volume) {
+    if (const auto found = links_.find(volume); found != links_.end()) found->second.note_use();
+  }
+  // Whether the client's numbers must fit in the later volumes: see fs/volume.h.
+  bool uses_later_volumes() const { return is_later(links_.rbegin()->first); }
+
   // These are as in Link. A question about inodes of several volumes is split, and is answered as
   // one would be. A FetchPath carries on into the volumes on its way.
   void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
@@ -61,7 +67,9 @@ class Router {
   std::string trouble_of(StreamId stream) const;
   std::string trouble_with(VolumeId volume) const;
   std::set<VolumeId> volumes_down() const;
-  bool are_all_down() const { return volumes_down().size() == links_.size(); }
+  bool are_all_down() const {
+    return volumes_down().size() + sum(&Link::is_resting) == links_.size();
+  }
   // Those in which a batch of such a stream waits for another volume.
   std::set<VolumeId> volumes_at_impasse(const std::function<bool(StreamId)>& counts) const;
   // Those that are down, provided that another is not.
@@ -78,6 +86,8 @@ class Router {
 
  private:
   static constexpr size_t kMostIdleLinks = 8;
+  // One `ls -l` of a folder of volumes must not keep them all awake.
+  static constexpr size_t kMostConnectedLinks = 64;
 
   // The name of a volume's root, as this client was told it.
   struct Junction {
@@ -103,6 +113,7 @@ class Router {
   // This client may reach two groups that cannot reach each other, so that no link has any trouble.
   Status note_unreachable(StreamId stream, std::optional<VolumeId> volume);
   std::vector<std::string> known_servers() const;
+  bool may_rest(VolumeId volume, bool is_asked) const;
   void follow_promotion(const Promotion& promotion);
 
   asio::io_context& io_;

@@ -177,6 +177,11 @@ struct InoSupply {
     if (current.next == current.end) std::swap(current, spare);
     return current.next == current.end ? Ino::none : Ino{current.next};
   }
+  // Drops the ranges that the volume cannot use. The daemon gives no more such.
+  Ino peek_for(VolumeId volume) {
+    while (!fits_in(volume, static_cast<uint64_t>(peek()))) current.next = current.end;
+    return peek();
+  }
 
   Range current, spare;
 };

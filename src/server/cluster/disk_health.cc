@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/fd.h"
+#include "server/log/sync_time.h"
 
 namespace ahead::server::cluster {
 namespace {
@@ -25,9 +26,14 @@ void probe_disk(const std::string& path, Peers& peers, std::chrono::milliseconds
     // A disk that fails has not hung. Whoever writes real data reports that.
     if (const auto file = open_file(path, O_WRONLY | O_CREAT)) {
       std::ignore = write_all(file->get(), std::string_view("probe\n"));
+      const Clock::time_point began = Clock::now();
       ::fdatasync(file->get());
+      note_sync(Clock::now() - began);
     }
-    peers.publish([](Report& self) { self.disk_probes++; });
+    peers.publish([](Report& self) {
+      self.disk_probes++;
+      self.sync_time = recent_sync_time().count();
+    });
   }
 }
 

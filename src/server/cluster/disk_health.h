@@ -16,7 +16,7 @@
 
 namespace ahead::server::cluster {
 
-// Keeps syncing the file at `path`, and counts that in this server's Report.
+// Keeps syncing the file at `path`, and counts and times that in this server's Report.
 void probe_disk(const std::string& path, Peers& peers, std::chrono::milliseconds failure_timeout,
                 std::stop_token stop);
 

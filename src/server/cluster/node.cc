@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <set>
 #include <shared_mutex>
 
 #include "base/durable.h"
@@ -156,6 +157,10 @@ struct Node::Parts {
     if (peers.view().self.lacks_volumes)
       return Error{EAGAIN, concat("server ", config.id, " has yet to catch up with some volume")};
     return encoded(remove_server(context, volumes, remove.id));
+  }
+  Result<std::string> serve(const AskSlumbers& ask) {
+    if (!options.slumbers) return Error{EINVAL, "that is for the group's own log"};
+    return encode(options.slumbers(ask));
   }
   Result<std::string> serve(const auto&) {
     return Error{EINVAL, "that is for the control address"};
@@ -437,6 +442,23 @@ std::vector<std::string> Node::client_addresses_heard() const {
 void Node::set_guests(unsigned count, bool have_all_caught_up) {
   parts_->guests = count;
   parts_->peers.publish([&](Report& self) { self.lacks_volumes = !have_all_caught_up; });
+}
+
+Node::Heard Node::ask_peers(const AskSlumbers& question) {
+  const PeerView view = parts_->peers.view();
+  std::map<ServerId, Pending<AskSlumbers>> asked;
+  for (const Report& peer : view.heard) {
+    if (const auto link = parts_->peers.link(peer.id)) asked.emplace(peer.id, link->ask(question));
+  }
+  Heard heard;
+  std::set<ServerId> answered = {view.self.id};
+  for (auto& [id, pending] : asked) {
+    auto answer = parts_->peers.await(id, pending, 1s);
+    if (answer) heard.answers.push_back(std::move(*answer)), answered.insert(id);
+  }
+  heard.lacks_some = heard.answers.size() < view.heard.size();
+  heard.is_majority = view.majority([&](const Report& one) { return answered.contains(one.id); });
+  return heard;
 }
 
 Status Node::erase_log_of_guest(const std::string& name) {

@@ -36,7 +36,8 @@ class Node {
     std::shared_ptr<Tls> tls;
     // The server must end: it was removed from the cluster, or its disk has failed. On any thread.
     std::function<void(Error)> failed;
-    Node* host = nullptr;  // for a guest, which it must outlive
+    Node* host = nullptr;                                  // for a guest, which it must outlive
+    std::function<Slumbers(const AskSlumbers&)> slumbers;  // for a host; on any thread
   };
 
   // Call this before the process starts any thread.
@@ -69,6 +70,12 @@ class Node {
 
   // The rest are for a host. A server that has lost its disk does not vote while it lacks volumes.
   void set_guests(unsigned count, bool have_all_caught_up);
+  struct Heard {
+    std::vector<Slumbers> answers;
+    bool is_majority = false;  // with this server
+    bool lacks_some = false;   // a peer that is up has not answered
+  };
+  Heard ask_peers(const AskSlumbers& question);
   Status erase_log_of_guest(const std::string& name);
 
  private:

@@ -68,6 +68,13 @@ Result<Position> serve(const Instance& instance, std::stop_token stop, Store::If
   const ServerConfig& config = instance.config;
   const auto store = Store::open(store_folder(config), config.store_cache_bytes(), if_behind);
   if (!store) return from_store(store.error());
+  // Before version 13 there were twice as many. The inodes of those would be taken for others.
+  if ((*store)->latest().get(share_key()).value_or(ShareRow{}).leases >=
+      kLaterVolumeBit / kLeaseInos) {
+    return Error{EOVERFLOW,
+                 "the share has used more ranges of inode numbers than this release has: "
+                 "back it up with the earlier release, and restore it with this one"};
+  }
   const auto log = open_log(**store);
   AHEAD_TRY(log);
   auto server = Server::start(config, instance.tls, instance.directory, **store, **log,

@@ -29,7 +29,9 @@ void audit_request(const Connection& connection, const Request::Question& questi
   } else if (std::holds_alternative<FetchBackup>(question)) {
     audit(connection, event, "asks for a backup of the whole share");
   } else if (const auto* const manage = std::get_if<ManageVolumes>(&question)) {
-    if (!std::holds_alternative<ReadVolumeTable>(manage->order)) {
+    if (const auto* const fence = std::get_if<FenceHolder>(&manage->order)) {
+      audit(connection, event, "asks to break a lock on inode ", uint64_t(fence->file));
+    } else if (!std::holds_alternative<ReadVolumeTable>(manage->order)) {
       audit(connection, event, "asks to change the volumes");
     }
   } else if (std::holds_alternative<SetQuota>(question)) {
@@ -40,6 +42,8 @@ void audit_request(const Connection& connection, const Request::Question& questi
     audit(connection, event, "asks for a snapshot");
   } else if (const auto* const deletion = std::get_if<DeleteSnapshot>(&question)) {
     audit(connection, event, "asks to delete snapshot ", deletion->id);
+  } else if (const auto* const lock = std::get_if<LockSnapshot>(&question)) {
+    audit(connection, event, "asks to lock snapshot ", lock->id);
   } else if (std::holds_alternative<ScheduleSnapshots>(question)) {
     audit(connection, event, "asks to change a schedule of snapshots");
   } else if (std::holds_alternative<CheckShare>(question)) {

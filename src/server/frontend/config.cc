@@ -17,6 +17,8 @@ void ServerConfig::read(ConfigFile& file) {
   file.read("orphan_grace", orphan_grace);
   file.read("sweep_every", sweep_every);
   file.read("directory_refresh", directory_refresh);
+  file.read("sleep_after", sleep_after);
+  file.read("awake_volumes", awake_volumes);
   file.read_size("standby_log", standby_log);
   file.read("root_owner", root_owner);
   file.read("root_group", root_group);
@@ -46,6 +48,8 @@ void ServerConfig::read(ConfigFile& file) {
   if (lock_lease < std::chrono::seconds(1)) file.reject("lock_lease", "must be at least 1s");
   if (directory_refresh < std::chrono::milliseconds(100))
     file.reject("directory_refresh", "must be at least 100ms");
+  if (sleep_after < std::chrono::seconds(1)) file.reject("sleep_after", "must be at least 1s");
+  if (awake_volumes < 1) file.reject("awake_volumes", "must be at least 1");
   if (orphan_grace < std::chrono::seconds(1)) file.reject("orphan_grace", "must be at least 1s");
 }
 

@@ -31,6 +31,9 @@ struct ServerConfig {
   std::chrono::nanoseconds orphan_grace = std::chrono::minutes(10);
   std::chrono::nanoseconds sweep_every = std::chrono::minutes(10);
   std::chrono::nanoseconds directory_refresh = std::chrono::seconds(20);
+  // See volumes/sleep.h.
+  std::chrono::nanoseconds sleep_after = std::chrono::hours(1);
+  unsigned awake_volumes = 32;
   uint64_t standby_log = 64 * kGiB;  // of each volume
   uint32_t root_owner = ::geteuid();
   uint32_t root_group = ::getegid();
@@ -50,6 +53,9 @@ struct ServerConfig {
   // `listen` and `data`.
   VolumeId volume{};
   uint32_t generation = 0;
+  // The volume has slept for so long since its log ended at that entry.
+  uint64_t slept_at = 0;
+  Time slept_for = 0;
 
   // Leaves finish() to the caller, who may read more.
   void read(ConfigFile& file);

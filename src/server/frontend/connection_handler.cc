@@ -204,6 +204,7 @@ void ConnectionHandler::on_identity(const Result<Identity>& user) {
 
 void ConnectionHandler::receive(std::string bytes) {
   AHEAD_CHECK(!awaits_identity_);
+  bytes_in_ += bytes.size();
   Ticket ticket = issue_ticket(bytes.size());
   if (may_be_costly(bytes) || is_one_watch_too_many(bytes, *memory_->watches()))
     return receive_costly(std::move(bytes), std::move(ticket));
@@ -255,6 +256,7 @@ void ConnectionHandler::decode_and_dispatch(const std::string& bytes, Ticket tic
         true);
   }
   if (!message) return cut_off("a message is malformed");
+  note_use(*message);
   dispatch(std::move(*message), std::move(ticket));
 }
 
@@ -468,6 +470,7 @@ void ConnectionHandler::deliver(ToClient message) {
 
 void ConnectionHandler::send(Message message, Lane lane) {
   const auto bytes = static_cast<ptrdiff_t>(message.payload().size() + kAnswerOverheadBytes);
+  bytes_out_ += message.payload().size();
   memory_->add_unsent(bytes);
   message.attach({nullptr, [weak = weak_from_this(), bytes](void*) {
                     const auto self = weak.lock();

@@ -7,6 +7,7 @@
 #include "server/frontend/reading/answer.h"
 #include "server/frontend/services.h"
 #include "server/sequencer/thread/admission_control.h"
+#include "wire/protocol/client_load.h"
 #include "wire/protocol/watching.h"
 
 namespace ahead::server {
@@ -25,6 +26,9 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void sequencer_stopped(const SequencerThread* sequencer);
   const Principal& peer() const { return connection_->peer(); }
   void close() { connection_->close(); }
+  ClientLoad describe() const;
+  // Another volume's sequencer is none: it keeps its connections for good, and does without them.
+  bool is_client() const { return !peer().is_server() || session_ != SessionId{}; }
 
  private:
   // A message counts as unanswered for as long as its ticket lives.
@@ -53,6 +57,8 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void decode_and_dispatch(const std::string& bytes, Ticket ticket);
   void dispatch(ToServer message, Ticket ticket);
   void greet(const Hello& hello, Ticket ticket);
+  void note_use(const ToServer& message);
+  bool is_volume_idle() const;
   void pong(const Ping& ping, Time held = 0);
   void pass_on(Batch batch, Ticket ticket);
   void await_clock(Batch batch, Ticket ticket, Clock::time_point arrived);
@@ -98,7 +104,9 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   const std::shared_ptr<Caller> caller_ = std::make_shared<Caller>();
   std::shared_ptr<SequencerThread> sequencer_;  // from the Hello on
   std::shared_ptr<Asker> asker_;  // if it is another volume's sequencer, which says no Hello
-  SessionId session_{};
+  std::atomic<SessionId> session_{};
+  const Time connected_at_ = wall_time().count();
+  std::atomic<uint64_t> batches_ = 0, fetches_ = 0, bytes_in_ = 0, bytes_out_ = 0, read_time_ = 0;
   std::shared_ptr<void> following_;  // the user's entry in the directory
   bool awaits_identity_ = false;     // from the directory; nothing is read until then
   bool has_shown_writ_ = false;      // checking one takes long

@@ -27,6 +27,7 @@ void ConnectionHandler::pong(const Ping& ping, Time held) {
     pong.is_full = standing.sequencer->is_full();
     // The sequencer's thread set `own_version` before the Welcome, and never changes it.
     if (welcomed_) pong.version = std::min(caller_->own_version, standing.version);
+    pong.is_idle = welcomed_ && is_volume_idle();
     if (welcomed_) pong.members = services_.directory.members();
   } else if (standing.is_frozen) {
     pong.reason = kVolumeIsMoving;

@@ -131,6 +131,7 @@ void ConnectionHandler::read_reply(JobRef job) {
     });
   }
   const Request& request = job->request;
+  const Clock::time_point began = Clock::now();
   if (!job->answer) {
     job->answer = begin_answer(services_.store, caller_->backs_up ? Identity{} : caller_->user,
                                *caller_->handles, request);
@@ -144,6 +145,7 @@ void ConnectionHandler::read_reply(JobRef job) {
   const bool more = reply.more, bulk = request.bulk;
   std::vector<Ino> folders = folders_told(reply);
   std::string bytes = encode(ToClient{std::move(reply)});
+  read_time_ += (Clock::now() - began).count();
   services_.counters.reply_bytes += bytes.size();
   send(std::move(bytes), bulk ? Lane::bulk : Lane::urgent);
 

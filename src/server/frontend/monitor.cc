@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "server/log/stages.h"
+#include "server/log/sync_time.h"
 #include "wire/net/acceptor.h"
 
 namespace ahead::server {
@@ -31,6 +32,8 @@ std::string describe_volumes(const std::vector<VolumeStatus>& volumes) {
     }
   };
   add("sequencer", &VolumeStatus::is_sequencer, "Whether this server is the volume's sequencer.");
+  add("asleep", &VolumeStatus::is_asleep, "Whether it is closed until somebody uses it.");
+  add("full", &VolumeStatus::is_full, "Whether its sequencer refuses writes for want of room.");
   add("lost", &VolumeStatus::is_lost, "Whether it has been made, and yet its store has no root.");
   add("inodes", &VolumeStatus::inodes, "An estimate of the number of its files and folders.");
   add("chunk_bytes", &VolumeStatus::content_bytes, "Its content on disk, garbage included.");
@@ -216,6 +219,7 @@ std::string Monitor::metrics(const Services& services) {
   add("applied_bytes_total", store.bytes_applied(), "Entries written to the store.");
   add("chunk_bytes", store.chunk_bytes(), "Content on disk, garbage included.");
   add("disk_free_bytes", space.free_bytes, "Room on the store's disk.");
+  add("disk_sync_seconds", recent_sync_time().count() / 1e9, "The median of the last nine syncs.");
   add("inodes", space.inodes, "An estimate of the number of files and folders.");
   if (const auto cut = services.directory.at_standby(VolumeId::root))
     text += describe_standby(cut->time);

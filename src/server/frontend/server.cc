@@ -1,19 +1,18 @@
 #include "server/frontend/server.h"
 #include "server/frontend/reading/disk_space.h"
 
-#include <openssl/rand.h>
-
-#include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <future>
-#include <random>
 
 #include "base/clock.h"
 #include "base/log.h"
 #include "base/program.h"
 #include "server/frontend/connection_handler.h"
+#include "server/frontend/departed_clients.h"
+#include "server/frontend/loop.h"
 #include "server/frontend/monitor.h"
+#include "server/frontend/new_share.h"
 #include "server/frontend/recent_entries.h"
 #include "server/frontend/share_clock.h"
 #include "server/frontend/upkeep.h"
@@ -31,45 +30,6 @@ using namespace std::chrono_literals;
 
 // A standby that is further behind reads the log's disk.
 constexpr uint64_t kRecentForStandbyBytes = 64 * kMiB;
-
-// A thread that serves some of the connections.
-struct Loop {
-  struct Context : asio::io_context {
-    using io_context::io_context;
-    using io_context::shutdown;
-  };
-
-  Context io{1};
-  std::jthread thread{[this] {
-    pthread_setname_np(pthread_self(), "connections");
-    const auto busy = asio::make_work_guard(io);
-    io.run();
-  }};
-};
-
-uint64_t random_id() {
-  std::random_device random;
-  return uint64_t{random()} << 32 | random() | 1;
-}
-
-Hash random_secret() {
-  Hash secret;
-  AHEAD_CHECK(RAND_priv_bytes(secret.bytes.data(), secret.bytes.size()) == 1);
-  return secret;
-}
-
-Inode new_root(const ServerConfig& config) {
-  const Time now = wall_time().count();
-  return {.ino = Ino::root,
-          .parent = Ino::root,
-          .mode = S_IFDIR | 0755,
-          .uid = config.root_owner,
-          .gid = config.root_group,
-          .links = 2,
-          .atime = now,
-          .mtime = now,
-          .ctime = now};
-}
 
 class RunningServer final : public Server, private LogListener {
  public:
@@ -167,9 +127,28 @@ class RunningServer final : public Server, private LogListener {
                                  : now.guidance.trouble};
     status.highest_lease = highest_lease_;
     describe_usage(store_.latest(), status);
-    describe_snapshots(store_.latest(), clock_ ? clock_->now() : wall_time().count(), status);
+    describe_snapshots(store_.latest(), this->now(), status);
+    status.is_full = now.sequencer && now.sequencer->is_full();
     return status;
   }
+
+  std::vector<ClientLoad> clients() override {
+    const std::lock_guard lock(mutex_);
+    std::vector<ClientLoad> all = departed_.all();
+    for (const auto& handler : handlers_) all.push_back(handler->describe());
+    return all;
+  }
+
+  Use use() override {
+    const std::lock_guard lock(mutex_);
+    return {
+        !upkeep_->has_flushed() || std::ranges::any_of(handlers_, &ConnectionHandler::is_client),
+        services_.last_used};
+  }
+
+  Time now() override { return clock_ ? clock_->now() : wall_time().count(); }
+
+  bool do_chores() override { return upkeep_->settle(store_.applied()); }
 
   Epoch office() override {
     const auto sequencer = standing().sequencer;
@@ -329,6 +308,7 @@ class RunningServer final : public Server, private LogListener {
     return handler->handlers([this, handler, uid] {
       std::lock_guard lock(mutex_);
       connections_of_[uid]--;
+      departed_.add(handler->describe());
       handlers_.erase(handler);
     });
   }
@@ -494,6 +474,11 @@ class RunningServer final : public Server, private LogListener {
           if (!clock) return wall_time().count();
           return clock->is_set() ? std::optional(clock->now()) : std::nullopt;
         });
+    if (config_.slept_for > 0) {
+      sequencer->run([at = config_.slept_at, time = config_.slept_for](Sequencer& own) {
+        own.count_sleep(at, time);
+      });
+    }
     links->start([this, epoch, weak = std::weak_ptr(sequencer)](VolumeId volume,
                                                                 std::optional<ToVolume> news) {
       const auto run = [weak](SequencerThread::Errand errand) {
@@ -564,8 +549,9 @@ class RunningServer final : public Server, private LogListener {
   Standing standing_{.guidance = {.trouble = "the server is starting"}};
   absl::flat_hash_set<std::shared_ptr<ConnectionHandler>> handlers_;
   absl::flat_hash_map<uint32_t, unsigned> connections_of_;  // by uid
-  std::shared_ptr<SequencerThread> resigned_;               // until its thread has been stopped
-  std::shared_ptr<VolumeLinks> volume_links_;               // the sequencer's
+  DepartedClients departed_;
+  std::shared_ptr<SequencerThread> resigned_;  // until its thread has been stopped
+  std::shared_ptr<VolumeLinks> volume_links_;  // the sequencer's
   bool stopping_ = false;
 
   std::vector<Loop> loops_;

@@ -3,11 +3,13 @@
 #include <functional>
 #include <memory>
 
+#include "base/clock.h"
 #include "server/frontend/config.h"
 #include "server/frontend/directory.h"
 #include "server/log/log.h"
 #include "server/store/store.h"
 #include "wire/net/tls.h"
+#include "wire/protocol/client_load.h"
 #include "wire/protocol/cuts.h"
 
 namespace ahead::server {
@@ -35,6 +37,17 @@ class Server {
   virtual Epoch office() = 0;  // none unless it is the sequencer
   // Has its own sequencer carry out the order, and waits a moment for that.
   virtual Result<Reply> manage(Request::Question order) = 0;
+
+  virtual std::vector<ClientLoad> clients() = 0;
+
+  // For closing it when it is idle: see volumes/sleep.h.
+  struct Use {
+    bool is_needed = false;       // it has clients, or much log that its store's disk lacks
+    Clock::time_point last_used;  // zero if it has not been
+  };
+  virtual Use use() = 0;
+  virtual Time now() = 0;        // the share's time of day
+  virtual bool do_chores() = 0;  // see Upkeep::settle()
 
   // For moving the volume: see volumes/mover.h. The first must be called whenever the directory's
   // table has changed. The others answer the requests of the same names.

@@ -38,6 +38,7 @@ struct Services {
   std::function<Standing()> standing;
   const std::shared_ptr<Tls>& tls;
   const std::shared_ptr<const ShareClock>& clock;  // null in the root volume
+  std::atomic<Clock::time_point> last_used{};      // by any message but a Ping
 };
 
 }  // namespace ahead::server

@@ -46,12 +46,20 @@ bool Upkeep::rest(std::chrono::nanoseconds time) {
   return !changed_.wait_for(lock, time, [this] { return stopping_.load(); });
 }
 
+bool Upkeep::settle(Position applied) {
+  to_settle_ = applied;
+  return scrubbed_for_ == applied;
+}
+
 void Upkeep::keep_flushing(Store& store, const Release& release) {
   uint64_t flushed_bytes = 0, revocations = 0;
+  Clock::time_point trimmed_by;
   for (Clock::time_point flushed = Clock::now(); rest(100ms);) {
     audit_log().report_omissions();
     store.budget_compactions();
     const uint64_t waiting = store.bytes_applied() - flushed_bytes;
+    if (waiting > 256 * kKiB) trimmed_by = Clock::now() + 2s;
+    has_flushed_ = Clock::now() > trimmed_by;
     // A new founding goes on from a store without its log, and must not let that user in again.
     const uint64_t revoked = store.revocations_applied();
     const bool is_due =
@@ -79,6 +87,7 @@ bool SweepSigns::call_for_a_sweep() const {
 void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
   run_in_background("sweeper");
   uint64_t swept_bytes = 0;
+  Position settled = 0;
   bool has_looked_for_old_content = false, is_migrating = false, had_retired_packs = false;
   LastDone last(store, "swept");
   Clock::time_point strays_due, repair_due;
@@ -101,15 +110,22 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
     const bool migrates = store.uses_packs() && !std::exchange(has_looked_for_old_content, true) &&
                           store.flush() && has_chunks_to_migrate(store, stopping_);
     const uint64_t stored = store.bytes_stored();
-    const bool has_just_begun = Clock::now() - began < every;
+    const Position to_settle = to_settle_;
+    const bool settles = to_settle != settled;
+    const bool has_just_begun = Clock::now() - began < every && !settles;
     const SweepSigns signs{
-        .periods = has_just_begun ? 0 : last.age() / std::max(every, 1ns),
+        .periods =
+            has_just_begun ? 0 : std::max<int64_t>(last.age() / std::max(every, 1ns), settles),
         .written = stored - swept_bytes + (has_just_begun ? 0 : last.bytes_grown()),
         .held = store.chunk_bytes(),
         .free = store.space().free_bytes};
     // One lost chunk must not end a server right after each start, before its file can be removed.
     const bool is_due = signs.call_for_a_sweep() || (signs.periods > 0 && store.has_suspects());
-    if (!is_due && !migrates) continue;
+    if (!is_due && !migrates) {
+      settled = to_settle;
+      if (!is_migrating && !had_retired_packs) swept_for_ = settled;
+      continue;
+    }
 
     const AtLoss at_loss = is_due ? AtLoss::report_damage : AtLoss::only_give_up;
     auto swept = sweep(store, stopping_, at_loss);
@@ -124,6 +140,7 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
     log_info("swept ", format_size(swept->dead_bytes), " of dead chunks, and kept ",
              format_size(swept->live_bytes));
     swept_bytes = stored;
+    settled = to_settle;
     last.note();
     is_migrating |= migrates || swept->has_chunks_to_migrate;
     sweeps_++;
@@ -139,7 +156,11 @@ void Upkeep::keep_scrubbing(Store& store, std::chrono::nanoseconds every) {
   uint64_t sweeps = 0;
   for (LastDone last(store, "scrubbed"); rest(std::min<Clock::duration>(every, 1s));) {
     const uint64_t held = store.packs().bytes();
-    if ((sweeps == sweeps_ || held >= kGiB) && last.age() < cycle) continue;
+    const Position swept_for = swept_for_;
+    if ((sweeps == sweeps_ || held >= kGiB) && last.age() < cycle) {
+      scrubbed_for_ = swept_for;
+      continue;
+    }
     sweeps = sweeps_;
     const Clock::time_point began = Clock::now();
     const double rate =

@@ -27,6 +27,12 @@ class Upkeep {
   Upkeep(Store& store, Release release, std::chrono::nanoseconds sweep_every);
   ~Upkeep();
 
+  // These are for a volume that is about to be closed. Whether its log holds little for the store.
+  bool has_flushed() const { return has_flushed_; }
+  // Has it do now what it would by the end of the period. Returns whether it has, since the store
+  // got that far.
+  bool settle(Position applied);
+
  private:
   void keep_flushing(Store& store, const Release& release);
   void keep_sweeping(Store& store, std::chrono::nanoseconds every);
@@ -38,6 +44,8 @@ class Upkeep {
   std::condition_variable changed_;
   std::atomic<bool> stopping_ = false;
   std::atomic<uint64_t> sweeps_ = 0;
+  std::atomic<bool> has_flushed_ = true;
+  std::atomic<Position> to_settle_ = 0, swept_for_ = 0, scrubbed_for_ = 0;
   std::jthread flusher_;
   std::jthread sweeper_;
   std::jthread scrubber_;

@@ -12,6 +12,11 @@ constexpr auto kSuspiciousSilence = 250ms;  // a sequencer with open questions s
 constexpr auto kDeadSilence = 3s;
 constexpr auto kSearchOutlastsQuestions = 1s;
 
+bool is_for_a_batch(const VolumeQuestion& question) {
+  return std::holds_alternative<CheckGuesses>(question.body) ||
+         std::holds_alternative<AwaitBatch>(question.body);
+}
+
 }  // namespace
 
 void VolumeLinks::start(OnNews on_news) {
@@ -41,6 +46,8 @@ void VolumeLinks::transmit(VolumeId volume, FromVolume message) {
   Link& link = links_[volume];
   if (!message.questions.empty()) {
     link.last_asked = Clock::now();
+    // A volume that is asleep counts on no read lock, and a thousand may once have had some.
+    if (std::ranges::any_of(message.questions, is_for_a_batch)) link.last_needed = link.last_asked;
     if (!link.unanswered_since) link.unanswered_since = link.last_asked;
     if (link.lines.empty() && !is_ticking_) search(volume);
     if (!std::exchange(is_ticking_, true)) keep_ticking();
@@ -54,7 +61,12 @@ void VolumeLinks::keep_ticking() {
     const Clock::time_point now = Clock::now();
     self->is_ticking_ = false;
     for (auto& [volume, link] : self->links_) {
-      if (self->is_stopped_ || now - link.last_asked > kSearchOutlastsQuestions) continue;
+      if (self->is_stopped_ || now - link.last_asked > kSearchOutlastsQuestions) {
+        for (Line& line : link.lines) {
+          if (!link.current) self->close(volume, line);
+        }
+        continue;
+      }
       self->is_ticking_ = true;
       if (!link.current || now - link.unanswered_since.value_or(now) > kSuspiciousSilence)
         self->search(volume);
@@ -78,7 +90,8 @@ void VolumeLinks::search(VolumeId volume) {
       if (now - *line.silent_since > kDeadSilence) close(volume, line);
     } else {
       line.silent_since = now;
-      line.connection->send(encode(ToServer{Ping{}}));
+      line.connection->send(
+          encode(ToServer{Ping{.lets_sleep = now - link.last_needed > kDeadSilence}}));
     }
   }
 }

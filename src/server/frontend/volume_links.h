@@ -45,6 +45,7 @@ class VolumeLinks : public std::enable_shared_from_this<VolumeLinks> {
     // The first question since the last answer, and the latest.
     std::optional<Clock::time_point> unanswered_since;
     Clock::time_point last_asked;
+    Clock::time_point last_needed;  // by a batch, for which the volume is to be woken
   };
 
   void transmit(VolumeId volume, FromVolume message);

@@ -9,6 +9,7 @@
 #include "base/limits.h"
 #include "server/log/disk_room.h"
 #include "server/log/segment.h"
+#include "server/log/sync_time.h"
 
 namespace ahead::server {
 
@@ -179,7 +180,9 @@ Result<std::vector<Stretch>> LocalLog::write(const std::vector<std::string>& ent
     if (entry.size() >= kLeastPackedPieceBytes)
       stretches.push_back({last_, 0, entry.size(), tail_, offset});
   }
+  const Clock::time_point began = Clock::now();
   AHEAD_TRY(tail_->sync(tail_->size()));
+  note_sync(Clock::now() - began);
   AHEAD_TRY(saved_.raise(last_));
   const std::lock_guard lock(mutex_);
   readable_ = last_;

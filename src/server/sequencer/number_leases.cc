@@ -6,7 +6,7 @@ namespace ahead::server {
 namespace {
 
 // The bits above are kept for a snapshot and a volume.
-constexpr uint64_t kLeases = (uint64_t{1} << kSnapshotSlotShift) / kLeaseInos;
+constexpr uint64_t kLeases = kLaterVolumeBit / kLeaseInos;
 constexpr Time kSinglesCountedFor = 60 * kSecond;
 
 // Nothing stops an inode and a stream from having the same number, so they are recorded apart.

@@ -4,7 +4,7 @@
 //
 // Rows are instead kept few. Every start of a client takes a lease, and a hostile one could take
 // 200,000 a second. After a user's first few in a minute, his leases therefore come from an extent
-// that one row covers. There is room for only 2,048 extents, so a user who merely starts a client
+// that one row covers. There is room for only 1,024 extents, so a user who merely starts a client
 // every day must never come to need one.
 //
 // Nobody can use up the numbers: a user gets no more once he has had half as many as are left. So

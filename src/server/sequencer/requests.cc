@@ -18,6 +18,7 @@ bool is_roots_order(const Request::Question& question) {
          std::holds_alternative<CorrectUsage>(question) ||
          std::holds_alternative<CreateSnapshot>(question) ||
          std::holds_alternative<DeleteSnapshot>(question) ||
+         std::holds_alternative<LockSnapshot>(question) ||
          std::holds_alternative<ScheduleSnapshots>(question);
 }
 
@@ -90,6 +91,10 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
     return {.id = id, .error = caller.user.is_root() ? carry_out(question) : EACCES};
   if (const auto* order = std::get_if<ManageVolumes>(&question)) {
     if (const auto heard = options_.newest_table()) catch_up_with(state_, *heard, time_of_day_);
+    if (const auto* erasure = std::get_if<NameGhost>(&order->order);
+        erasure && erasure->folder != Ino::none && erasure->leads_to == Ino::none &&
+        !erasure->spares_volume && snapshots_.has_locked())
+      return {.id = id, .error = EPERM};
     const bool only_reads = std::holds_alternative<ReadVolumeTable>(order->order);
     Reply reply =
         caller.is_server || (caller.backs_up && only_reads)
@@ -101,6 +106,8 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
     if (const auto* naming = std::get_if<NameGhost>(&order->order);
         naming && naming->folder != Ino::none && !reply.error)
       read_leases_.hold_log_for_wall(naming->folder);
+    if (const auto* fence = std::get_if<FenceHolder>(&order->order); fence && !reply.error)
+      sessions_.fence_holder(fence->file, StreamId{fence->stream});
     if (std::holds_alternative<PinFolders>(order->order) && reply.error == EAGAIN)
       await_turn_to_pin(state_, wall_turns_);
     if (std::holds_alternative<AnchorVolume>(order->order)) territory_.forget_the_way();
@@ -127,6 +134,7 @@ int Sequencer::carry_out(const Request::Question& question) {
     return snapshots_.create(*order);
   }
   if (const auto* order = std::get_if<DeleteSnapshot>(&question)) return snapshots_.remove(*order);
+  if (const auto* order = std::get_if<LockSnapshot>(&question)) return snapshots_.lock(*order);
   return snapshots_.set_schedule(std::get<ScheduleSnapshots>(question));
 }
 

@@ -174,6 +174,11 @@ class Sequencer {
   bool is_paused() const { return pause_.is_on(); }
   void release(PauseId pause, const SnapshotsAtCut& snapshots,
                const std::function<void(VolumeAtCut)>& done);
+  // Just after it has taken office: see Snapshots::count_sleep(). Only the first sequencer since
+  // then does so, or the time would count twice.
+  void count_sleep(Position at, Time slept) {
+    if (at == options_.last) snapshots_.count_sleep(slept);
+  }
   Time awaits_cut() { return snapshots_.awaits_cut(); }
 
   // Whether many callers wait for their turn, which verdicts then say.

@@ -117,6 +117,14 @@ std::optional<uint64_t> Sessions::fence(const Caller& caller, StreamId stream) {
   return applied;
 }
 
+void Sessions::fence_holder(Ino file, StreamId stream) {
+  const StreamRow* const row = state_.find(stream_key(stream));
+  if (!row || std::ranges::count(row->locked, file) == 0) return;
+  retiring_.try_emplace({row->uid, stream}, Fate::fenced);
+  state_.change(stream_key(stream))->fenced = true;
+  state_.keep();
+}
+
 void Sessions::fence_if_shut_out(Ino file, StreamId stream) {
   const StreamRow* const row = state_.find(stream_key(stream));
   if (!row || row->fenced) return;
@@ -135,9 +143,7 @@ void Sessions::fence_if_shut_out(Ino file, StreamId stream) {
   });
   reach.assume_all_names_known();
   if (reach.reaches(*locked) || !saw_every_folder) return;
-  retiring_.try_emplace({row->uid, stream}, Fate::fenced);
-  state_.change(stream_key(stream))->fenced = true;
-  state_.keep();
+  fence_holder(file, stream);
 }
 
 void Sessions::expire(Time now) {

@@ -46,8 +46,9 @@ struct Caller {
   Respond dismiss;
   Respond tell;  // for a message that answers nothing; the sequencer must post it
   absl::flat_hash_map<StreamId, Latest> streams;
-  uint64_t endings = 0;    // EndStreams that have been carried out
-  Position waits_for = 0;  // the entry that all its later answers wait for
+  uint64_t endings = 0;           // EndStreams that have been carried out
+  Position waits_for = 0;         // the entry that all its later answers wait for
+  uint64_t busy_nanoseconds = 0;  // spent on its messages; only through std::atomic_ref
   // For the Scheduler: it had better wait until this time, and until this entry is saved.
   Clock::time_point rests_until;
   Position rests_through = 0;
@@ -98,6 +99,7 @@ class Sessions {
   // Gives StreamRow::applied, which is final from now on. Nothing if the row is another user's
   // or forgotten early, since 0 would say that the stream has saved nothing.
   std::optional<uint64_t> fence(const Caller& caller, StreamId stream);
+  void fence_holder(Ino file, StreamId stream);  // see FenceHolder
   // Fences a stream that holds a lock on the file, if a folder above it now shuts its user out. Or
   // somebody who has left a project could keep its database locked for as long as they liked.
   void fence_if_shut_out(Ino file, StreamId stream);

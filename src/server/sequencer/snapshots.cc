@@ -180,6 +180,10 @@ int Snapshots::remove(const DeleteSnapshot& order) {
     state_.find(snapshot_plan_key());  // so that the answer waits until an earlier order's is saved
     return 0;
   }
+  if (found->row.is_locked()) {
+    state_.find(snapshot_key(found->row.slot));  // so that the answer waits until the lock is saved
+    return EPERM;
+  }
   const SnapshotRow row = std::move(found->row);
   all_.erase(found);
   state_.change(snapshot_key(row.slot)).reset();
@@ -188,6 +192,28 @@ int Snapshots::remove(const DeleteSnapshot& order) {
   if (row.is_published) set_name(snapshots_folder_of(root_), row.name, Ino::none);
   state_.keep();
   return 0;
+}
+
+int Snapshots::lock(const LockSnapshot& order) {
+  constexpr FormatVersion kLocksVersion = 13;
+  if (state_.find(share_key())->cluster_version() < kLocksVersion) return EPROTONOSUPPORT;
+  const auto found = std::ranges::find(all_, order.id, [](const Known& one) { return one.row.id; });
+  if (found == all_.end()) return state_.find(snapshot_plan_key()), ENOENT;
+  SnapshotRow& row = found->row;
+  state_.find(snapshot_key(row.slot));
+  if (now_ == 0) return EAGAIN;
+  if (order.until == row.locked_until && row.is_locked()) return 0;
+  if (order.until <= now_ || order.until - now_ > kLongestSnapshotLock) return EINVAL;
+  if (order.until < row.locked_until) return EPERM;
+  row.lock_left = std::max(row.lock_left, order.until - now_);
+  row.locked_until = order.until;
+  state_.change(snapshot_key(row.slot)) = row;
+  state_.keep();
+  return 0;
+}
+
+bool Snapshots::has_locked() const {
+  return std::ranges::any_of(all_, [](const Known& one) { return one.row.is_locked(); });
 }
 
 int Snapshots::set_schedule(const ScheduleSnapshots& order) {
@@ -218,12 +244,19 @@ int Snapshots::set_schedule(const ScheduleSnapshots& order) {
 // What has not been logged is counted again by a successor, which only keeps a snapshot longer.
 void Snapshots::count_down(Time elapsed) {
   constexpr Time kLogEvery = 60 * kSecond;
-  const bool logs = (unlogged_ += elapsed) >= kLogEvery;
+  // A volume that wakes for a moment must not lose the time for which it slept.
+  const bool has_slept = slept_ > 0;
+  elapsed += std::exchange(slept_, 0);
+  const bool logs = (unlogged_ += elapsed) >= kLogEvery || has_slept;
   if (logs) unlogged_ = 0;
   for (auto& [row, written] : all_) {
-    if (row.expires == 0) continue;
-    row.time_left = std::max<Time>(0, row.time_left.value_or(row.expires - now_) - elapsed);
-    if (!logs) continue;
+    if (row.expires == 0 && !row.is_locked()) continue;
+    if (row.expires != 0)
+      row.time_left = std::max<Time>(0, row.time_left.value_or(row.expires - now_) - elapsed);
+    row.lock_left = std::max<Time>(0, row.lock_left - elapsed);
+    const bool unlocks = row.is_locked() && row.lock_left == 0 && row.locked_until <= now_;
+    if (unlocks) row.locked_until = 0;
+    if (!logs && !unlocks) continue;
     state_.change(snapshot_key(row.slot)) = row;
     state_.keep();
   }
@@ -267,7 +300,7 @@ void Snapshots::delete_unwanted() {
   std::vector<SnapshotId> unwanted;
   for (auto known = all_.rbegin(); known != all_.rend(); ++known) {
     const SnapshotRow& row = known->row;
-    if (!row.is_published) continue;
+    if (!row.is_published || row.is_locked()) continue;
     const auto left = places.find(row.schedule);
     const bool has_expired = row.expires != 0 && row.expires <= now_ && row.time_left == 0;
     if (has_expired || (left != places.end() && left->second == 0)) {

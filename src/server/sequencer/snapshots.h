@@ -22,9 +22,14 @@ class Snapshots {
 
   void set_time_of_day(Time now) { now_ = now; }
 
+  // The volume has been closed for so long: see volumes/sleep.h. That counts as time that has run.
+  void count_sleep(Time slept) { slept_ = slept; }
+  bool has_locked() const;
+
   // These return 0 or an errno. The caller has checked that the user is root.
   int create(const CreateSnapshot& order, const std::string& schedule = {});
   int remove(const DeleteSnapshot& order);
+  int lock(const LockSnapshot& order);
   int set_schedule(const ScheduleSnapshots& order);
   int take_at_cut(const SnapshotsAtCut& order);
 
@@ -57,7 +62,7 @@ class Snapshots {
   const std::function<void(const Change&)> on_change_;
   std::vector<Known> all_;  // oldest first
   bool has_unpublished_ = true;
-  Time now_ = 0;
+  Time now_ = 0, slept_ = 0;
   bool leaves_to_cuts_ = false;
   Time awaited_cut_ = 0;  // for this long
   Time unlogged_ = 0;     // by how much the log's `time_left`s are behind

@@ -58,6 +58,9 @@ int guard_wall(StateCache& state, WallTurns& turns, uint32_t uid, const Touch& t
   return 0;
 }
 
+// The sequencer carries it out, since that takes its Sessions.
+Reply obey(StateCache&, const FenceHolder&) { return {}; }
+
 Reply obey(StateCache& state, const ReadVolumeTable&) {
   const VolumeTable* const table = state.find(volume_table_key());
   return {.volumes = table ? *table : VolumeTable{}};
@@ -68,6 +71,11 @@ Reply obey(StateCache& state, const WriteVolumeTable& order, Time now, bool may_
   if (share.volume != VolumeId::root || order.table.volumes.size() > kMaxVolumes) {
     return {.error = EINVAL};
   }
+  constexpr FormatVersion kLaterVolumesVersion = 13;  // and reservations
+  if (share.cluster_version() < kLaterVolumesVersion && !order.is_recovered &&
+      (order.table.volumes.size() > kEarlyVolumes ||
+       std::ranges::any_of(order.table.volumes, &VolumeEntry::reserved_bytes)))
+    return {.error = EPROTONOSUPPORT};
   const VolumeTable* const present = state.find(volume_table_key());
   VolumeTable table = order.table;
   if (present) table.restore_dropped(*present);

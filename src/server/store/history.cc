@@ -188,6 +188,22 @@ SnapshotReport list_snapshots(const State& state) {
   return report;
 }
 
+Time next_duty(const SnapshotReport& report, Time now) {
+  Time next = INT64_MAX;
+  for (const SnapshotSchedule& schedule : report.schedules)
+    next = std::min(next, schedule.last_due + schedule.every);
+  for (const VolumeSnapshot& one : report.snapshots) {
+    if (!one.is_published) {
+      next = now;
+    } else if (one.is_locked()) {
+      next = std::min(next, std::max(one.locked_until, now + one.lock_left));
+    } else if (one.expires != 0) {
+      next = std::min(next, std::max(one.expires, now + one.time_left.value_or(0)));
+    }
+  }
+  return next == INT64_MAX ? 0 : next;
+}
+
 void describe_snapshots(const State& state, Time now, VolumeStatus& status) {
   const SnapshotReport report = list_snapshots(state);
   status.snapshots = report.snapshots.size();
@@ -208,8 +224,15 @@ LiveSnapshots::LiveSnapshots(const State& state) {
 }
 
 bool LiveSnapshots::show(std::string_view history_key, SnapshotId since) const {
-  const auto first_after = std::ranges::upper_bound(ids_, since);
-  return first_after != ids_.end() && *first_after <= until_of(history_key);
+  const auto [first, end] = showing(history_key, since);
+  return first < end;
+}
+
+std::pair<size_t, size_t> LiveSnapshots::showing(std::string_view history_key,
+                                                 SnapshotId since) const {
+  const auto end =
+      history_key.empty() ? ids_.end() : std::ranges::upper_bound(ids_, until_of(history_key));
+  return {std::ranges::upper_bound(ids_, since) - ids_.begin(), end - ids_.begin()};
 }
 
 }  // namespace ahead::server

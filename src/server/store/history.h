@@ -44,6 +44,8 @@ void scan_frozen(const State& state, std::string_view prefix, std::string_view f
                  const State::Visitor& visit);
 
 SnapshotReport list_snapshots(const State& state);
+// The time of day at which a sequencer next has to take, name, unlock or delete one. 0 for never.
+Time next_duty(const SnapshotReport& report, Time now);
 // Fills in the members that are about snapshots.
 void describe_snapshots(const State& state, Time now, VolumeStatus& status);
 
@@ -53,6 +55,8 @@ class LiveSnapshots {
   explicit LiveSnapshots(const State& state);
 
   bool show(std::string_view history_key, SnapshotId since) const;
+  // The places, oldest first, of those that show a row of history, or with no key a live row.
+  std::pair<size_t, size_t> showing(std::string_view history_key, SnapshotId since) const;
   // For an inode in SnapshotSlot::remains.
   bool need_remains(const InodeRow& row) const {
     return !ids_.empty() && ids_.front() <= row.since;

@@ -68,6 +68,14 @@ class Store {
   const std::string& folder() const;
   Space space() const;
   DiskRoom room() const { return DiskRoom::at(folder()); }
+  // What is yet unused of other volumes' reservations on its disk, and of its own.
+  void share_disk(uint64_t others, uint64_t own) { kept_for_others_ = others, kept_for_it_ = own; }
+  uint64_t room_for_users() const {
+    const uint64_t all = room().for_users();
+    return std::max(all - std::min<uint64_t>(all, kept_for_others_),
+                    std::min<uint64_t>(all, kept_for_it_));
+  }
+  bool is_crowded_out() const { return kept_for_others_ > 0 && room_for_users() == 0; }
   // Call it often: see CompactionBudget.
   void budget_compactions();
   uint64_t chunk_bytes() const;                                  // on disk, garbage included
@@ -126,6 +134,8 @@ class Store {
   std::unique_ptr<State> latest_;
   std::atomic<Position> applied_ = 0;
   std::atomic<uint64_t> bytes_ = 0, stored_ = 0, stored_in_tables_ = 0, revocations_ = 0;
+
+  std::atomic<uint64_t> kept_for_others_ = 0, kept_for_it_ = 0;
 
   std::mutex flushed_mutex_;
   std::optional<SavedMark> flushed_;  // unless it was opened to be read

@@ -61,7 +61,8 @@ CutServers::ByServer<std::vector<VolumeStatus>> CutLinks::survey(
   ByServer<cluster::AskVolumes> questions;
   const auto table = directory_.table();
   for (const GroupEntry& group : table->groups) {
-    for (const std::string& server : group.servers) questions[server];
+    for (const std::string& server : group.servers)
+      questions[server].to_wake = wakes_ ? volumes : std::vector<VolumeId>();
   }
   std::set<VolumeId> unclaimed(volumes.begin(), volumes.end());
   return ask_each(questions, kSurveyWithin,

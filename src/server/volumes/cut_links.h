@@ -14,6 +14,9 @@ class CutLinks final : public CutServers {
   CutLinks(const Directory& directory, std::shared_ptr<Tls> tls, std::stop_token stop)
       : directory_(directory), stop_(std::move(stop)), caller_(std::move(tls)) {}
 
+  // Otherwise a volume that is asleep counts as down.
+  void wake_sleepers() { wakes_ = true; }
+
   ByServer<std::vector<VolumeStatus>> survey(const std::vector<VolumeId>& volumes) override;
   ByServer<std::vector<VolumeAtCut>> pause(const ByServer<cluster::PauseVolumes>& orders,
                                            Clock::duration patience) override;
@@ -30,6 +33,7 @@ class CutLinks final : public CutServers {
   const Directory& directory_;
   const std::stop_token stop_;
   cluster::Caller caller_;
+  bool wakes_ = false;
   std::map<std::string, Clock::time_point> silent_since_;  // by server
 };
 

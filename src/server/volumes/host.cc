@@ -12,6 +12,7 @@
 #include "base/program.h"
 #include "server/cluster/checksum.h"
 #include "server/cluster/log_recovery.h"
+#include "server/store/history.h"
 #include "server/volumes/mover.h"
 #include "server/volumes/own_volumes.h"
 #include "server/volumes/reception.h"
@@ -36,25 +37,31 @@ bool has_descriptors_for_a_volume(size_t volumes) {
   return lowest_free && lowest_free.get() + needed + std::min(all / 8, kSpareDescriptors) < all;
 }
 
-// Whether this old copy of a volume ends with the freeze from which the present one began.
-bool was_handed_over(const std::string& folder, const VolumeEntry& present) {
+// An old copy of a volume is of no use if it ends with the freeze from which the present one began.
+// Otherwise a mere change of the table must not erase a locked snapshot.
+bool must_be_kept(const std::string& folder, const VolumeEntry& present, bool is_in_doubt) {
   const auto store = Store::open(folder + "/store", kMiB);
-  return store && (*store)->applied() == present.first_position &&
-         (*store)->latest().get(freeze_key());
+  if (!store) return is_in_doubt;
+  const State& state = (*store)->latest();
+  if ((*store)->applied() == present.first_position && state.get(freeze_key())) return false;
+  return is_in_doubt ||
+         std::ranges::any_of(list_snapshots(state).snapshots, &VolumeSnapshot::is_locked);
 }
 
 }  // namespace
 
 Host::Host(ServerConfig config, std::optional<cluster::ClusterConfig> cluster,
            std::shared_ptr<Tls> tls)
-    : premises_{std::move(config), std::move(cluster), std::move(tls), *this,
+    : sleep_({config.sleep_after, config.awake_volumes}),
+      premises_{std::move(config), std::move(cluster), std::move(tls), *this,
                 std::bind_front(&Host::fail, this)} {}
 
 Status Host::run(std::stop_token stop) {
   AHEAD_TRY(open());
   // Holding the port shows that no other process is this server.
   Reception reception(premises_, {.control = std::bind_front(&Host::control, this),
-                                  .is_served = std::bind_front(&Host::is_served, this)});
+                                  .is_served = std::bind_front(&Host::is_served, this),
+                                  .wake = std::bind_front(&Host::wake, this)});
   AHEAD_TRY(reception.open());
   const auto base = std::make_shared<Resident>(premises_, VolumeEntry{}, Role::base);
   {
@@ -83,6 +90,7 @@ Status Host::run(std::stop_token stop) {
   std::jthread walls(std::bind_front(&Host::keep_walls, this));
   std::jthread ghosts(std::bind_front(&Host::keep_ghosts_true, this));
   std::jthread schedules(std::bind_front(&Host::keep_schedules, this));
+  std::jthread sleep(std::bind_front(&Host::keep_comparing_sleep, this));
   std::jthread fence;
   if (premises_.config.standby)
     fence = std::jthread(std::bind_front(&MainSite::keep_halting_former_site, &site_));
@@ -90,6 +98,7 @@ Status Host::run(std::stop_token stop) {
 
   ending_.request_stop();
   schedules.request_stop();
+  sleep.request_stop();
   inquiry.request_stop();
   errands.request_stop();
   walls.request_stop();
@@ -137,7 +146,8 @@ Status Host::open() {
   AHEAD_TRY(failure_);
   if (!premises_.cluster) return {};
   auto node = cluster::Node::start({*premises_.cluster, config.data, config.credentials,
-                                    config.listen, premises_.tls, premises_.failed});
+                                    config.listen, premises_.tls, premises_.failed, nullptr,
+                                    std::bind_front(&Sleep::answer, &sleep_)});
   AHEAD_TRY(node);
   premises_.node = std::move(*node);
   return {};
@@ -205,8 +215,9 @@ Status Host::keep_residents(std::stop_token stop) {
           return one.second->has_caught_up();
         });
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, stop, is_settled ? 100ms : 5ms,
-                      [&] { return !failure_ || table_ != saved; });
+    changed_.wait_for(lock, stop, is_settled ? 100ms : 5ms, [&] {
+      return !failure_ || table_ != saved || std::exchange(has_news_of_sleep_, false);
+    });
     AHEAD_TRY(failure_);
   }
   return {};
@@ -219,7 +230,7 @@ void Host::read_true_table() {
     const std::lock_guard lock(mutex_);
     table_ = std::make_shared<VolumeTable>();
   }
-  const FoundingId founding = premises_.node ? premises_.node->report().founding_id : FoundingId{};
+  const FoundingId founding = this->founding();
   VolumeTable read;
   bool knows_table = false, is_of_founding = has_logged_founding_,
        awaits = store_awaits_revocations_;
@@ -279,11 +290,15 @@ std::string_view Host::why_closed(VolumeId volume) const {
 }
 
 void Host::match(const VolumeTable& table) {
+  const std::set<VolumeId> open = volumes_to_open(table);
   std::map<std::string, std::pair<const VolumeEntry*, Role>> wanted;
+  bool have_all_caught_up = has_asked_for_table_;
   for (const VolumeEntry& entry : table.volumes) {
     if (entry.id == VolumeId::root) continue;
-    if (entry.group == premises_.config.group) {
+    if (open.contains(entry.id)) {
       wanted[name_of(entry.id, entry.generation)] = {&entry, Role::serving};
+    } else if (entry.group == premises_.config.group) {
+      have_all_caught_up &= sleep_.is_current(entry.id);
     } else if (entry.moving_to == premises_.config.group) {
       wanted[name_of(entry.id, entry.next_generation)] = {&entry, Role::arriving};
     }
@@ -292,19 +307,28 @@ void Host::match(const VolumeTable& table) {
   std::erase_if(present, [&](const auto& one) {
     const auto& [name, resident] = one;
     if (!wanted.contains(name) || wanted[name].second != resident->role()) resident->stop();
-    return resident->has_ended();
+    if (!resident->has_ended()) return false;
+    if (const auto has_done_chores = sleep_.is_dozing(resident->volume()))
+      leave_note(*resident, *table.find(resident->volume()), *has_done_chores);
+    return true;
   });
-  bool have_all_caught_up = has_asked_for_table_;
+  const bool looks_at_use = Clock::now() >= next_look_at_use_;
+  if (looks_at_use) next_look_at_use_ = Clock::now() + 90ms;
   for (const auto& [name, wish] : wanted) {
     const auto& [entry, role] = wish;
     // An earlier resident of the volume has its route, or its store, until it has ended.
     const auto is_of_it = [id = entry->id](const auto& one) { return one.second->volume() == id; };
-    if (std::ranges::none_of(present, is_of_it) && can_start_another(present)) {
-      present[name] = std::make_shared<Resident>(premises_, *entry, role);
+    if (!present.contains(name) && std::ranges::none_of(present, is_of_it) &&
+        can_start_another(present)) {
+      present[name] = std::make_shared<Resident>(premises_, *entry, role, sleep_.slept(entry->id));
     }
-    if (role == Role::serving)
-      have_all_caught_up &= present.contains(name) && present[name]->has_caught_up();
+    if (role != Role::serving) continue;
+    const bool is_there = present.contains(name);
+    have_all_caught_up &=
+        (is_there && present[name]->has_caught_up()) || sleep_.is_current(entry->id);
+    if (is_there && looks_at_use) watch_for_idleness(*present[name]);
   }
+  if (looks_at_use) share_out_room(table, present);
   if (premises_.node) premises_.node->set_guests(wanted.size(), have_all_caught_up);
   const std::lock_guard lock(mutex_);
   residents_.swap(present);
@@ -337,8 +361,8 @@ void Host::remove_obsolete(const VolumeTable& table) {
     if (generation >= entry->next_generation + (entry->moving_to == 0)) continue;
     if (premises_.node && (!premises_.node->votes() || !premises_.node->erase_log_of_guest(name)))
       continue;
-    if ((!premises_.node || entry->is_disputed) && generation < entry->generation &&
-        !was_handed_over(folder_ + "/" + name, *entry)) {
+    if (generation < entry->generation &&
+        must_be_kept(folder_ + "/" + name, *entry, !premises_.node || entry->is_disputed)) {
       const std::string aside = concat(folder_, "/set-aside-", name, "-", wall_time() / 1ms);
       log_warning("volume /", entry->path, " is on group ", entry->group,
                   ", which may lack what this copy has, so that is now ", aside,
@@ -390,6 +414,7 @@ void Host::keep_ghosts_true(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "ghosts");
   WallKeeper keeper(premises_);
   while (rest(stop, 1s)) {
+    keeper.note_sleepers();
     keeper.compare_ghosts(*base_, stop);
     for (const auto& [name, resident] : residents()) {
       keeper.compare_ghosts(*resident, stop);
@@ -514,6 +539,9 @@ std::vector<VolumeStatus> Host::hosted() const {
   std::vector<VolumeStatus> statuses;
   for (const auto& [name, resident] : all) statuses.push_back(resident->status());
   const bool lacks_descriptors = !has_descriptors_for_a_volume(statuses.size());
+  for (VolumeStatus& closed : sleep_.statuses()) {
+    if (!all.contains(name_of(closed.id, closed.generation))) statuses.push_back(std::move(closed));
+  }
   const auto known = table();
   for (VolumeStatus& status : statuses) {
     status.lacks_descriptors = lacks_descriptors;

@@ -18,6 +18,7 @@
 #include "server/volumes/inquiry.h"
 #include "server/volumes/main_site.h"
 #include "server/volumes/resident.h"
+#include "server/volumes/sleep.h"
 
 namespace ahead::server::volumes {
 
@@ -72,6 +73,21 @@ class Host final : private Directory {
   void adopt(const VolumeTable& table);
   void fail(Error why);
 
+  // These are in host_sleep.cc.
+  void wake(VolumeId volume);
+  std::string path_of_note(VolumeId volume, uint32_t generation) const;
+  bool may_volumes_sleep(const VolumeTable& table);
+  std::set<VolumeId> volumes_to_open(const VolumeTable& table);
+  FoundingId founding() const;
+  void watch_for_idleness(Resident& volume);
+  void leave_note(const Resident& volume, const VolumeEntry& entry, bool has_done_chores);
+  void keep_comparing_sleep(std::stop_token stop);
+  void share_out_room(const VolumeTable& table, const Residents& present);
+
+  // These are in host_clients.cc.
+  std::vector<ClientLoad> clients() const;
+  Result<cluster::HeldLocks> locks(const cluster::AskLocks& ask) const;
+
   bool is_served(VolumeId volume) const;
   Result<std::string> control(const std::string& name, const cluster::PeerCall& call);
 
@@ -84,6 +100,7 @@ class Host final : private Directory {
   Result<Cut> take_cut(const cluster::TakeCut& wish);
   void keep_schedules(std::stop_token stop);
 
+  Sleep sleep_;  // outlives the node, which answers the peers from it
   Premises premises_;
   std::stop_source ending_;  // requested when run() is about to return
   const std::stop_token stop_ = ending_.get_token();
@@ -97,13 +114,15 @@ class Host final : private Directory {
   std::atomic<bool> has_asked_for_table_ = false;      // and been answered, since it started
   bool has_dropped_table_ = false;                     // because its disk was from another founding
   std::atomic<bool> has_logged_founding_ = false, store_awaits_revocations_ = false;
-  Clock::time_point next_word_of_descriptors_;
+  Clock::time_point next_word_of_descriptors_, next_look_at_use_;
+  bool is_before_sleep_version_ = false, has_reservations_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   std::shared_ptr<const VolumeTable> table_ = std::make_shared<VolumeTable>();
   Residents residents_;
   Status failure_;
+  bool has_news_of_sleep_ = false;
 };
 
 }  // namespace ahead::server::volumes

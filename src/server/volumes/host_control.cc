@@ -119,7 +119,13 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerCa
   }
   if (name.starts_with(cluster::kFeedPrefix)) return feed(name, call);
   if (auto answer = site_.answer(request)) return *std::move(answer);
-  if (std::holds_alternative<cluster::AskVolumes>(request)) return encode(hosted());
+  if (const auto* ask = std::get_if<cluster::AskVolumes>(&request)) {
+    for (const VolumeId volume : ask->to_wake) wake(volume);
+    return encode(hosted());
+  }
+  if (std::holds_alternative<cluster::AskSlumbers>(request)) return encode(sleep_.answer({}));
+  if (std::holds_alternative<cluster::AskClients>(request)) return encode(clients());
+  if (const auto* ask = std::get_if<cluster::AskLocks>(&request)) return encoded(locks(*ask));
   if (const auto* wish = std::get_if<cluster::TakeCut>(&request)) return encoded(take_cut(*wish));
   if (const auto* order = std::get_if<cluster::PauseVolumes>(&request))
     return encode(pause(*order));
@@ -130,8 +136,12 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerCa
   const auto* const ask = std::get_if<cluster::AskGhost>(&request);
   if (const auto root = find_resident(VolumeId::root); ask && root && name == name_of({}, 0))
     return encoded(sequencers_view_of(*root, *ask));
+  // A comparison of ghosts comes each second, and is no reason to stay awake.
   const Residents present = residents();
   const auto found = present.find(name);
+  if (uint32_t id = 0;
+      std::sscanf(name.c_str(), "volume-%u", &id) == 1 && (!ask || ask->child != Ino::none))
+    wake(VolumeId{id});
   if (found == present.end()) return Error{EAGAIN, "it does not hold " + name};
   // Its next group would know of no doubt.
   if (std::holds_alternative<cluster::FreezeVolume>(request) &&

@@ -88,6 +88,8 @@ Result<Cut> Host::take_cut(const cluster::TakeCut& wish) {
   const std::unique_lock lock(cutting_, std::try_to_lock);
   if (!lock) return Error{EBUSY, "it is taking another cut"};
   CutLinks links(*this, premises_.tls, stop_);
+  // A volume wakes by itself for its own schedules.
+  if (wish.snapshots.due_at == 0) links.wake_sleepers();
   return Cutter(links, random_number()).take(wish);
 }
 

@@ -157,7 +157,7 @@ void Inquiry::ask(cluster::Caller& caller, const VolumeTable& table,
       answering.push_back(servers[i]);
     for (const VolumeStatus& volume : *statuses[i]) {
       highest_lease_ = std::max(highest_lease_.load(), volume.highest_lease);
-      if (!volume.is_sequencer) continue;
+      if (!volume.is_sequencer && !volume.is_asleep) continue;
       sequencers_heard_[volume.id] = volume;
       if (volume.id == VolumeId::root && !volume.is_closed) roots_sequencer = servers[i];
     }

@@ -64,7 +64,9 @@ Connection::Handlers Reception::greet(const std::shared_ptr<Connection>& connect
         .on_message = [=, this](std::string call) { on_call(connection, name, std::move(call)); }};
   }
   const uint32_t uid = connection->peer().user.uid;
-  if (++connections_of_[uid] > premises_.config.max_connections_per_user) connection->close();
+  if (++connections_of_[uid] > premises_.config.max_connections_per_user &&
+      !connection->peer().is_server())
+    connection->close();
   return {.on_message = [=, this](const std::string& message) { on_stray(*connection, message); },
           .on_close = [=, this](const Error&) { connections_of_[uid]--; },
           .may_hold =
@@ -103,6 +105,7 @@ void Reception::on_stray(Connection& connection, const std::string& message) {
   if (!ping || !names_a_volume || services_.is_served(volume) || connection.backlogged()) {
     return connection.close();
   }
+  if (!ping->lets_sleep) services_.wake(volume);
   Pong pong{
       .sent = ping->sent, .now = wall_time().count(), .reason = "it has not opened the volume yet"};
   const auto table = premises_.directory.table();

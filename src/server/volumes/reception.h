@@ -19,6 +19,7 @@ class Reception {
     // On a pool of threads. `name` is what followed the control address, if anything did.
     std::function<Result<std::string>(const std::string& name, const cluster::PeerCall&)> control;
     std::function<bool(VolumeId)> is_served;
+    std::function<void(VolumeId)> wake = [](VolumeId) {};
     std::vector<std::string> main_site;  // where a standby sends its clients
   };
 

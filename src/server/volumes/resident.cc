@@ -2,14 +2,17 @@
 
 #include "base/durable.h"
 #include "base/log.h"
+#include "server/store/history.h"
 #include "server/volumes/arrival.h"
 
 namespace ahead::server::volumes {
 
-Resident::Resident(const Premises& premises, const VolumeEntry& entry, Role role)
+Resident::Resident(const Premises& premises, const VolumeEntry& entry, Role role,
+                   Sleep::Slept slept)
     : premises_(premises),
       entry_(entry),
       role_(role),
+      slept_(slept),
       generation_(role == Role::arriving ? entry.next_generation : entry.generation),
       folder_(role == Role::base
                   ? premises.config.data
@@ -22,6 +25,7 @@ Resident::Resident(const Premises& premises, const VolumeEntry& entry, Role role
                 .trouble = "its store is not open yet"},
       thread_([this](std::stop_token stop) {
         const Status done = role_ == Role::arriving ? arrive(stop) : serve(stop);
+        if (!done) last_words_.reset();
         if (!done && role_ == Role::base) premises_.failed(done.error());
         if (!done && role_ != Role::base) {
           premises_.failed(
@@ -56,6 +60,14 @@ VolumeStatus Resident::status() const {
   return status;
 }
 
+bool Resident::is_lending() const {
+  const auto has_loans = [](const std::string& folder) {
+    const auto names = list_folder(folder);
+    return names && !names->empty();
+  };
+  return has_loans(lender_.folder()) || has_loans(folder_ + "/cluster/passing");
+}
+
 Status Resident::serve(std::stop_token stop) {
   cluster::Instance instance{premises_.config, premises_.tls, premises_.directory,
                              std::bind_front(&Resident::announce, this)};
@@ -73,6 +85,9 @@ Status Resident::serve(std::stop_token stop) {
   config.metrics.clear();
   config.volume = entry_.id;
   config.generation = generation_;
+  config.slept_at = slept_.at;
+  config.slept_for = std::chrono::nanoseconds(slept_.time).count();
+  AHEAD_TRY(remove_tree(folder_ + "/" + kSleepNoteFile));
   for (const char* left_over : {"/lent", "/incoming", "/outdated"}) {
     AHEAD_TRY(remove_tree(folder_ + left_over));
   }
@@ -102,6 +117,19 @@ Status Resident::serve(std::stop_token stop) {
 
 void Resident::announce(Server* server, Store* store) {
   lender_.set_store(store);
+  last_words_.reset();
+  // Only this thread changes the pointers.
+  if (!server && store_ && store_->latest().sound()) {
+    last_words_ = {.status = status(),
+                   .due_at = next_duty(list_snapshots(store_->latest()), server_->now())};
+    // It is this server's own clock that wakes it.
+    if (last_words_->due_at != 0) last_words_->due_at += wall_time().count() - server_->now();
+    VolumeStatus& last = last_words_->status;
+    last.is_asleep = true;
+    last.is_sequencer = last.is_full = false;
+    last.connections = 0;
+    last.trouble.clear();
+  }
   const std::lock_guard lock(mutex_);
   server_ = server;
   store_ = store;

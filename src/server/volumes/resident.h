@@ -7,10 +7,13 @@
 #include "server/cluster/peers/caller.h"
 #include "server/cluster/serve.h"
 #include "server/cluster/snapshots.h"
+#include "server/volumes/sleep.h"
 
 namespace ahead::server::volumes {
 
 using cluster::name_of;
+
+inline constexpr char kSleepNoteFile[] = "asleep";  // in a volume's folder
 
 // What all the volumes of one server have in common.
 struct Premises {
@@ -31,7 +34,7 @@ class Resident {
     arriving,  // the next generation of a volume that is moving here
   };
 
-  Resident(const Premises& premises, const VolumeEntry& entry, Role role);
+  Resident(const Premises& premises, const VolumeEntry& entry, Role role, Sleep::Slept slept = {});
 
   VolumeId volume() const { return entry_.id; }
   Role role() const { return role_; }
@@ -42,6 +45,10 @@ class Resident {
   // The same, and a single server has read its log to the end.
   bool has_whole_log() const;
   VolumeStatus status() const;
+  // Whether a peer or another group is copying its store.
+  bool is_lending() const;
+  // Once it has ended: how the volume was then, unless it failed.
+  std::optional<SleepNote> last_words() const { return last_words_; }
 
   // Returns what `call` does, or EAGAIN if the volume is not being served just now.
   template <std::invocable<Server&, Store&> Call>
@@ -61,6 +68,7 @@ class Resident {
   const Premises& premises_;
   const VolumeEntry entry_;  // as it was when this began
   const Role role_;
+  const Sleep::Slept slept_;
   const uint32_t generation_;
   const std::string folder_;
   cluster::Lender lender_;
@@ -70,6 +78,7 @@ class Resident {
   Store* store_ = nullptr;
   cluster::Node* node_ = nullptr;
   VolumeStatus progress_;  // what status() says while there is no server
+  std::optional<SleepNote> last_words_;
   std::atomic<bool> has_ended_ = false;
   std::jthread thread_;
 };

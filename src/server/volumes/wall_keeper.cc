@@ -50,7 +50,7 @@ std::vector<NameGhost> erasures_for(const State& state, const VolumeTable& table
     const bool is_changing = is_volume_root(named.ino) && its && its->is_changing_name;
     state.scan(name_key(named.parent, ""), {}, [&](std::string_view key, std::string_view) {
       if (const std::string name(rest_of(key)); is_changing || name != path.filename().native())
-        erasures.push_back({number, named.parent, name, Ino::none});
+        erasures.push_back({number, named.parent, name, Ino::none, true});
       return true;
     });
   }
@@ -113,6 +113,24 @@ cluster::Caller& WallKeeper::caller() {
   return *caller_;
 }
 
+void WallKeeper::note_sleepers() {
+  constexpr size_t kMostLinksToSleepers = 16;
+  const auto table = premises_.directory.table();
+  awake_.clear();
+  if (table->volumes.size() < 2) return;
+  size_t awake = 0;
+  for (const GroupEntry& group : table->groups) {
+    caller().ask_until(control_addresses(group.servers), cluster::AskSlumbers{}, 300ms,
+                       [&](const cluster::Slumbers& answer) {
+                         std::set<VolumeId>& ids = awake_[group.id];
+                         for (const cluster::Slumber& one : answer.awake) ids.insert(one.id);
+                         awake += answer.awake.size();
+                         return !ids.empty();
+                       });
+  }
+  if (asked_.size() > awake + kMostLinksToSleepers) asked_.clear(), caller_.reset();
+}
+
 bool WallKeeper::turn(const Resident& volume) {
   WallChange change;
   std::optional<InodeRow> folder;
@@ -158,9 +176,11 @@ void WallKeeper::compare_ghosts(const Resident& volume, std::stop_token stop) {
   std::set<GroupId> silent;
   for (const VolumeEntry& below : table->volumes) {
     if (!below.is_attached || silent.contains(below.group)) continue;
+    if (awake_.contains(below.group) && !awake_[below.group].contains(below.id)) continue;
     for (const Ino folder : below.above) {
       if (volume_of(folder) != volume.volume() || stop.stop_requested()) continue;
       const auto asked = Clock::now();
+      asked_.insert(below.id);
       const auto servers =
           control_addresses(table->servers_of(below.id), name_of(below.id, below.generation));
       if (compare_ghost(volume, folder, servers)) continue;

@@ -3,6 +3,8 @@
 // logs in those volumes the revocations that they have missed.
 #pragma once
 
+#include <set>
+
 #include <map>
 
 #include "server/volumes/resident.h"
@@ -39,6 +41,9 @@ class WallKeeper {
   // From below: has ShareRow::is_nameless set or cleared. Returns whether this server's is right.
   bool knows_if_nameless(const VolumeTable& table, const Resident& volume);
 
+  // Asks which volumes are awake. compare_ghosts() then passes over the others.
+  void note_sleepers();
+
   void catch_up_with_revocations(const Resident& volume);
 
  private:
@@ -59,7 +64,9 @@ class WallKeeper {
 
   const Premises& premises_;
   std::optional<cluster::Caller> caller_;
-  uint64_t moves_ = 0;  // the sum of all volumes' generations, when that was made
+  uint64_t moves_ = 0;        // the sum of all volumes' generations, when that was made
+  std::set<VolumeId> asked_;  // since then
+  std::map<GroupId, std::set<VolumeId>> awake_;  // of the groups that have said
   std::map<VolumeId, Seen> seen_;
   std::map<VolumeId, size_t> revocations_found_;  // how many of the table's, which only grow
 };

@@ -1,6 +1,5 @@
 // `ahead status`, `top`, `sync` and `warm`.
 #include <fcntl.h>
-#include <sys/ioctl.h>
 
 #include <filesystem>
 #include <iostream>
@@ -49,20 +48,6 @@ Status status(const Arguments& arguments) {
   for (const auto& line : describe(mount->point, *status, {})) std::cout << line << '\n';
   if (!status->trouble.empty()) return Error{EHOSTUNREACH, "the servers do not answer"};
   return {};
-}
-
-void draw(const std::vector<std::string>& lines) {
-  winsize window{};
-  if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) < 0 || window.ws_col == 0) {
-    for (const std::string& line : lines) std::cout << line << '\n';
-    std::cout << std::endl;
-    return;
-  }
-  std::cout << "\033[H";
-  for (size_t row = 0; row < lines.size() && row + 1 < window.ws_row; row++) {
-    std::cout << lines[row].substr(0, window.ws_col - 1) << "\033[K\n";
-  }
-  std::cout << "\033[J" << std::flush;
 }
 
 Status top(const Arguments& arguments) {

@@ -98,6 +98,18 @@ Status init(const Arguments& arguments) {
   return {};
 }
 
+// Commits go at its pace as soon as another server fails. When all are slow, none is to blame.
+bool has_sick_disk(const Survey& survey, const Report* report) {
+  constexpr Time kLeastSickSync = 200 * kMillisecond;
+  constexpr int kTimesSlower = 5;
+  return report && report->sync_time >= kLeastSickSync &&
+         std::ranges::any_of(survey.membership().members, [&](const Member& member) {
+           const Report* const other = survey.find(member.id);
+           return other && other->sync_time > 0 &&
+                  other->sync_time * kTimesSlower <= report->sync_time;
+         });
+}
+
 std::string state_of(const Report* report, Position head) {
   if (!report) return "down";
   if (!report->trouble.empty()) return "waiting: " + report->trouble;
@@ -130,7 +142,22 @@ void say_versions(const Survey& survey, const Report& sequencer) {
   std::cout << ".\n";
 }
 
-Status status_of_group(const Arguments& arguments, GroupId group) {
+// The volumes of that group, or with 0 of any, whose writes get ENOSPC.
+Status check_has_room(const Result<VolumeSurvey>& volumes, GroupId group) {
+  std::vector<std::string> full;
+  for (size_t i = 0; volumes && i < volumes->rows.size(); i++) {
+    const VolumeSurvey::Row& row = volumes->rows[i];
+    if (row.status.is_full && row.entry.is_attached && (group == 0 || row.entry.group == group))
+      full.push_back("/" + row.entry.path);
+  }
+  if (full.empty()) return {};
+  return Error{
+      ENOSPC, concat("writes to ", full[0],
+                     full.size() > 1 ? " and " + format_count(full.size() - 1, "other volume") : "",
+                     " get ENOSPC")};
+}
+
+Status status_of_group(const Arguments& arguments, GroupId group, Status has_room) {
   auto survey = Survey::take(arguments.text("DIR"), group);
   AHEAD_TRY(survey);
   const auto head = survey->let_followers_reach_head();
@@ -140,7 +167,7 @@ Status status_of_group(const Arguments& arguments, GroupId group) {
               << std::setw(12) << applied << ' ' << state << '\n';
   };
   row("server", "address", "applied", "state");
-  size_t voting = 0, current = 0;
+  size_t voting = 0, current = 0, roomy = 0;
   const Report* sequencer = nullptr;
   const bool mixed = survey->has_mixed_versions();
   for (const Member& member : survey->membership().members) {
@@ -148,9 +175,14 @@ Status status_of_group(const Arguments& arguments, GroupId group) {
     row(member.id, report ? report->client_address : client_address_for(member.address),
         report ? concat(report->applied) : "-",
         state_of(report, *head) +
+            (has_sick_disk(*survey, report)
+                 ? "; its disk takes " +
+                       format_duration(std::chrono::nanoseconds(report->sync_time)) + " to sync"
+                 : "") +
             (report && mixed ? concat("; runs version ", report->newest_version) : ""));
     voting += report && report->votes;
-    current += could_take_over(report, *head);
+    current += could_take_over(report, *head) && !has_sick_disk(*survey, report);
+    roomy += report && !report->full;
     if (report && report->leading) sequencer = report;
   }
   const size_t needed = survey->membership().majority();
@@ -160,8 +192,10 @@ Status status_of_group(const Arguments& arguments, GroupId group) {
   }
   if (!sequencer) return Error{EAGAIN, "there is no sequencer"};
   say_versions(*survey, *sequencer);
-  std::cout << "Serving; " << current - std::min(current, needed) << " more may fail.\n";
-  return {};
+  if (has_room && roomy < needed) has_room = Error{ENOSPC, "writes get ENOSPC"};
+  std::cout << (has_room ? "Serving" : "Full: " + has_room.error().message) << "; "
+            << current - std::min(current, needed) << " more may fail.\n";
+  return has_room;
 }
 
 Status status(const Arguments& arguments) {
@@ -170,16 +204,18 @@ Status status(const Arguments& arguments) {
   // One server's folder has no authority, and so shows only that server's group.
   const auto volumes = VolumeSurvey::take(arguments, false);
   if (!volumes || volumes->table.version == 0) {
-    AHEAD_TRY(status_of_group(arguments, groups->empty() ? kFirstGroup : groups->begin()->first));
+    AHEAD_TRY(status_of_group(arguments, groups->empty() ? kFirstGroup : groups->begin()->first,
+                              check_has_room(volumes, 0)));
     return volumes ? volumes->check_served() : Status();
   }
   Status outcome;
   for (const GroupEntry& group : volumes->table.groups) {
     std::cout << "Group " << group.id << (group.servers.size() == 1 ? ": " + group.servers[0] : "")
               << '\n';
-    const Status shown = status_of_group(arguments, group.id);
+    const Status shown = status_of_group(arguments, group.id, check_has_room(volumes, group.id));
     if (!shown && (shown.error().code != ENOENT || group.servers.size() > 1)) {
-      std::cout << "Not serving: " << shown.error().message << '\n';
+      if (shown.error().code != ENOSPC)
+        std::cout << "Not serving: " << shown.error().message << '\n';
       outcome = Error{shown.error().code, concat("group ", group.id, ": ", shown.error().message)};
     }
     std::cout << '\n';
@@ -187,7 +223,9 @@ Status status(const Arguments& arguments) {
   const auto measured = VolumeSurvey::take(arguments, true);
   AHEAD_TRY(measured);
   measured->print();
-  return outcome ? measured->check_served() : outcome;
+  AHEAD_TRY(outcome);
+  AHEAD_TRY(measured->check_served());
+  return check_has_room(measured, 0);
 }
 
 // Puts a group's new membership in the table of volumes, if the share has one, and returns that.

@@ -39,7 +39,9 @@ int main(int argc, char** argv) {
   program.add(setup_commands());
   program.add(doctor_commands());
   program.add(cluster_commands());
+  program.add(load_commands());
   program.add(volume_commands());
+  program.add(reserve_commands());
   program.add(standby_commands());
   program.add(user_commands());
   program.add(share_commands());

@@ -9,6 +9,7 @@
 #include "tools/admin/commands.h"
 #include "tools/control/cluster_folder.h"
 #include "tools/control/cuts.h"
+#include "tools/control/rollback.h"
 #include "tools/control/snapshots.h"
 #include "tools/control/volumes.h"
 
@@ -16,6 +17,8 @@ namespace ahead::tools {
 namespace {
 
 using std::chrono::nanoseconds;
+
+constexpr FormatVersion kSnapshotLocksVersion = 13;
 
 Status check_snapshot_name(const std::string& name, size_t longest) {
   const auto is_control = [](unsigned char letter) { return letter < ' '; };
@@ -99,6 +102,7 @@ Status remove(const Arguments& arguments) {
   for (const std::string& name : arguments.list("NAME")) {
     const auto found = find_snapshot(**servers, name);
     AHEAD_TRY(found);
+    AHEAD_TRY(check_is_unlocked(*found));
     ids.push_back(found->id);
   }
   for (const SnapshotId id : ids)
@@ -107,14 +111,89 @@ Status remove(const Arguments& arguments) {
   return {};
 }
 
+Status lock(const Arguments& arguments) {
+  if (arguments.has("--until") == arguments.has("--for"))
+    return Error{EINVAL, "give either --until DATE or --for TIME"};
+  const auto servers = reach_volume(arguments);
+  AHEAD_TRY(servers);
+  const Time now = (*servers)->welcome().now;
+  Time until = 0;
+  if (arguments.has("--for")) {
+    const auto time = arguments.duration("--for");
+    AHEAD_TRY(time);
+    until = now + std::min<Time>(time->count(), kLongestSnapshotLock + kSecond);
+  } else {
+    AHEAD_TRY(assign(until, parse_moment(arguments.text("--until"))));
+  }
+  if (until <= now || until - now > kLongestSnapshotLock)
+    return Error{EINVAL, "a lock must end in the future, and within 100 years"};
+  const auto found = find_snapshot(**servers, arguments.text("NAME"));
+  AHEAD_TRY(found);
+  if (until < found->locked_until)
+    return Error{EPERM,
+                 check_is_unlocked(*found).error().message + ", and no lock can be shortened"};
+  if ((*servers)->welcome().version < kSnapshotLocksVersion)
+    return Error{EPROTONOSUPPORT, "upgrade every server first"};
+  AHEAD_TRY((*servers)->ask(LockSnapshot{root_at(**servers), found->id, until}));
+  std::cout << "Nobody can delete " << found->name << ", or its volume, until "
+            << format_moment(until) << ".\n";
+  return {};
+}
+
+// Each attempt first keeps the volume as it then is, since it may destroy what users saved
+// meanwhile.
+Status roll_back_to(const Arguments& arguments) {
+  constexpr int kAttempts = 3;
+  const auto kept_for = arguments.duration("--keep-present-for");
+  AHEAD_TRY(kept_for);
+  if (*kept_for < std::chrono::hours(1))
+    return Error{EINVAL, "--keep-present-for must be at least 1h"};
+  RolledBack done;
+  for (int attempt = 1;; attempt++) {
+    const auto servers = reach_volume(arguments);
+    AHEAD_TRY(servers);
+    client::DirectLink& link = **servers;
+    const auto wanted = find_snapshot(link, arguments.text("NAME"));
+    AHEAD_TRY(wanted);
+    const auto root = reach_as_administrator(arguments);
+    const auto table = root ? read_volume_table(arguments, **root) : root.error();
+    AHEAD_TRY(table);
+    const auto all = list_snapshots(link);
+    AHEAD_TRY(all);
+    const auto present = take_snapshot(
+        link, concat("before-rollback.", all->snapshots.back().id + 1), kept_for->count());
+    AHEAD_TRY(present);
+    done = {};
+    const Status rolled = roll_back(link, *table, *wanted, *present, done);
+    if (done.has_changed()) {
+      std::cout << "The volume as it was is in " << kSnapshotsFolder << "/" << present->name
+                << ", until " << format_moment(present->expires) << ".\n";
+    } else {
+      AHEAD_TRY(link.ask(DeleteSnapshot{root_at(link), present->id}));
+    }
+    if (rolled) break;
+    if (rolled.error().code == EAGAIN && attempt < kAttempts) continue;
+    if (!done.has_changed() && attempt == 1) return rolled;
+    return Error{rolled.error().code,
+                 rolled.error().message + "; it is partly rolled back: run this again to finish"};
+  }
+  for (const std::string& note : done.notes) std::cerr << note << '\n';
+  std::cout << "Rolled back to " << arguments.text("NAME") << ": " << done.restored << " restored, "
+            << done.removed << " removed, and " << done.mended << " given their old attributes.\n";
+  return {};
+}
+
 void print_json(const SnapshotReport& report) {
   using nlohmann::json;
   json all = {{"snapshots", json::array()}, {"schedules", json::array()}};
-  for (const VolumeSnapshot& one : report.snapshots) {
+  for (size_t index = 0; index < report.snapshots.size(); index++) {
+    const VolumeSnapshot& one = report.snapshots[index];
     all["snapshots"].push_back(
         {{"name", one.name},
          {"taken", format_moment(one.taken)},
          {"expires", one.expires ? json(format_moment(one.expires)) : json()},
+         {"locked_until", one.is_locked() ? json(format_moment(one.locked_until)) : json()},
+         {"frees_bytes", index < report.frees.size() ? json(report.frees[index]) : json()},
          {"cut", one.token ? json(concat(one.token)) : json()},
          {"schedule", one.schedule.empty() ? json() : json(one.schedule)}});
   }
@@ -128,16 +207,21 @@ void print_json(const SnapshotReport& report) {
 Status list(const Arguments& arguments) {
   const auto servers = reach_volume(arguments);
   AHEAD_TRY(servers);
-  const auto report = list_snapshots(**servers);
+  const auto report = list_snapshots(**servers, !arguments.has("--no-sizes"));
   AHEAD_TRY(report);
   if (arguments.has("--json")) {
     print_json(*report);
     return {};
   }
   if (report->snapshots.empty()) std::cout << "This volume has no snapshots.\n";
-  for (const VolumeSnapshot& one : report->snapshots) {
+  for (size_t index = 0; index < report->snapshots.size(); index++) {
+    const VolumeSnapshot& one = report->snapshots[index];
     std::cout << std::left << std::setw(32) << one.name << ' ' << format_moment(one.taken)
-              << (one.expires ? "  until " + format_moment(one.expires) : "") << '\n';
+              << (index < report->frees.size() ? "  frees " + format_size(report->frees[index])
+                                               : "")
+              << (one.expires ? "  until " + format_moment(one.expires) : "")
+              << (one.is_locked() ? "  locked until " + format_moment(one.locked_until) : "")
+              << '\n';
   }
   for (const SnapshotSchedule& one : report->schedules) {
     std::cout << "The schedule " << one.name << " takes one every "
@@ -191,7 +275,7 @@ std::vector<Command> snapshot_commands() {
   const Parameter volume = {"PATH", "A volume's root, relative to the share's; / for the first"};
   const Parameter patience = {"--patience TIME", "How long to wait for an answer", "60s"};
   return {
-      {"snapshot", "Take, schedule, list and delete read-only snapshots of a volume"},
+      {"snapshot", "Take, schedule, list, lock and delete read-only snapshots of a volume"},
       {"snapshot create",
        "Take a snapshot, which users then find at PATH/.snapshot/NAME",
        {folder,
@@ -202,9 +286,32 @@ std::vector<Command> snapshot_commands() {
         patience},
        create},
       {"snapshot list",
-       "Show a volume's snapshots and schedules",
-       {folder, {"[PATH]", volume.help, "/"}, {"--json", "Print JSON"}, patience},
+       "Show a volume's snapshots, what deleting each would free, and its schedules",
+       {folder,
+        {"[PATH]", volume.help, "/"},
+        {"--json", "Print JSON"},
+        {"--no-sizes", "Leave out what each would free, for which a server reads every inode"},
+        patience},
        list},
+      {"snapshot lock",
+       "Have the servers refuse to delete a snapshot, or its volume, until a date. Nobody can undo "
+       "this",
+       {folder,
+        volume,
+        {"NAME", "Which"},
+        {"--until DATE", "In UTC, such as 2031-12-31 or 2031-12-31T18:00:00Z"},
+        {"--for TIME", "Or from now, such as 365d"},
+        patience},
+       lock},
+      {"snapshot rollback",
+       "Make a volume's files what a snapshot shows, in place. It first takes a snapshot of the "
+       "present",
+       {folder,
+        volume,
+        {"NAME", "Which"},
+        {"--keep-present-for TIME", "How long to keep that one", "7d"},
+        patience},
+       roll_back_to},
       {"snapshot delete",
        "Delete snapshots; their room returns with the servers' next sweep",
        {folder, volume, {"NAME...", "Which"}, patience},

@@ -1,7 +1,11 @@
 #include "tools/admin/status_text.h"
 
+#include <sys/ioctl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
+#include <iostream>
 
 #include "base/log.h"
 #include "base/units.h"
@@ -10,12 +14,6 @@ namespace ahead::tools {
 namespace {
 
 std::string format_time(Time time) { return format_duration(std::chrono::nanoseconds(time)); }
-
-std::string on_one_line(std::string text) {
-  std::ranges::replace_if(
-      text, [](unsigned char c) { return c < ' '; }, ' ');
-  return text.size() > 200 ? text.substr(0, 200) + "..." : text;
-}
 
 void describe(const JobStatus& job, std::vector<std::string>& lines) {
   const JobReport& report = job.report;
@@ -69,6 +67,26 @@ void describe(const MountWait& wait, const ClientStatus& status, std::vector<std
 }
 
 }  // namespace
+
+std::string on_one_line(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return c < ' '; }, ' ');
+  return text.size() > 200 ? text.substr(0, 200) + "..." : text;
+}
+
+void draw(const std::vector<std::string>& lines) {
+  winsize window{};
+  if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) < 0 || window.ws_col == 0) {
+    for (const std::string& line : lines) std::cout << line << '\n';
+    std::cout << std::endl;
+    return;
+  }
+  std::cout << "\033[H";
+  for (size_t row = 0; row < lines.size() && row + 1 < window.ws_row; row++) {
+    std::cout << lines[row].substr(0, window.ws_col - 1) << "\033[K\n";
+  }
+  std::cout << "\033[J" << std::flush;
+}
 
 std::vector<std::string> describe(const std::string& mount_point, const ClientStatus& status,
                                   const std::optional<EarlierStatus>& earlier) {

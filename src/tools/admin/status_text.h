@@ -19,4 +19,9 @@ std::vector<std::string> describe(const std::string& mount_point, const ClientSt
 // Asks the daemon behind that mount. It is defined beside `ahead status`, in client_commands.cc.
 Result<ClientStatus> ask_status(const MountEntry& mount);
 
+// For a user's text: it is cut short, and cannot move a terminal's cursor.
+std::string on_one_line(std::string text);
+// In place of the last lines on a terminal, and otherwise after them.
+void draw(const std::vector<std::string>& lines);
+
 }  // namespace ahead::tools

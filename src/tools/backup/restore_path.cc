@@ -126,7 +126,7 @@ class PathRestore final : private MutationSink {
   }
 
   Result<Ino> next_ino() override {
-    if (next_number_ % kLeaseInos == 0) {
+    if (next_number_ % lease_size_in(volume_of(parent_)) == 0) {
       const auto lease = link_.lease();
       AHEAD_TRY(lease);
       next_number_ = static_cast<uint64_t>(*lease);

@@ -50,7 +50,8 @@ Status ResumableStream::begin(const Hash& fingerprint, Ino folder) {
 }
 
 Result<Ino> ResumableStream::next_ino() {
-  if (next_ino_ % kLeaseInos != 0) return in_volume(volume_of(root_), next_ino_++);
+  if (next_ino_ % lease_size_in(volume_of(root_)) != 0)
+    return in_volume(volume_of(root_), next_ino_++);
   if (leases_.empty()) {
     const auto lease = link_.lease();
     AHEAD_TRY(lease);

@@ -28,11 +28,32 @@ std::string format_moment(Time time) {
   return text;
 }
 
-Result<SnapshotReport> list_snapshots(client::DirectLink& servers) {
-  auto reply = servers.ask(ListSnapshots{root_at(servers)});
+Result<Time> parse_moment(const std::string& text) {
+  const std::string whole = text.find('T') == std::string::npos ? text + "T00:00:00Z" : text;
+  tm parts{};
+  const time_t seconds = strptime(whole.c_str(), "%FT%TZ", &parts) ? timegm(&parts) : -1;
+  // The round trip refuses the 30th of February, and whatever follows the date.
+  if (seconds > 0 && seconds < INT64_MAX / kSecond && format_moment(seconds * kSecond) == whole)
+    return seconds * kSecond;
+  return Error{EINVAL, "'" + text + "' is no date such as 2031-12-31 or 2031-12-31T18:00:00Z"};
+}
+
+Status check_is_unlocked(const VolumeSnapshot& snapshot) {
+  if (!snapshot.is_locked()) return {};
+  const bool is_overdue = snapshot.locked_until < wall_time().count();
+  return Error{EPERM,
+               concat("the snapshot ", snapshot.name, " is locked until ",
+                      format_moment(snapshot.locked_until),
+                      is_overdue ? ", and for as much longer as its servers were down" : "")};
+}
+
+Result<SnapshotReport> list_snapshots(client::DirectLink& servers, bool measures) {
+  auto reply = servers.ask(ListSnapshots{root_at(servers), measures});
   AHEAD_TRY(reply);
   SnapshotReport report = reply->snapshots.value_or(SnapshotReport{});
   std::erase_if(report.snapshots, [](const VolumeSnapshot& one) { return !one.is_published; });
+  // Those are the newest.
+  report.frees.resize(std::min(report.frees.size(), report.snapshots.size()));
   return report;
 }
 

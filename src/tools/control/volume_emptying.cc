@@ -85,6 +85,15 @@ Status remove_files(DirectLink& link, Ino root, Progress& progress) {
 
 }  // namespace
 
+Status check_volume_is_unlocked(const Arguments& arguments, const VolumeEntry& volume) {
+  const auto link = reach_as_administrator(arguments, volume.id);
+  AHEAD_TRY(link);
+  const auto report = list_snapshots(**link);
+  AHEAD_TRY(report);
+  for (const VolumeSnapshot& snapshot : report->snapshots) AHEAD_TRY(check_is_unlocked(snapshot));
+  return {};
+}
+
 Status check_volume_is_empty(const Arguments& arguments, const VolumeEntry& volume) {
   const auto refusal = [&](const char* why) {
     return Error{ENOTEMPTY, "/" + volume.path + why + ": to give them up for good, add --destroy"};

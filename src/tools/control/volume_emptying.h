@@ -6,6 +6,8 @@
 
 namespace ahead::tools {
 
+// EPERM if it has a locked snapshot.
+Status check_volume_is_unlocked(const Arguments& arguments, const VolumeEntry& volume);
 // ENOTEMPTY if it has a file or a snapshot, or is lost and so may have.
 Status check_volume_is_empty(const Arguments& arguments, const VolumeEntry& volume);
 // The same, and no user can then add a file.

@@ -84,7 +84,7 @@ class Naming {
     AHEAD_TRY(present);
     if (present->empty() && !name.empty()) return nameless(volume_);
     if (*present != name) {
-      AHEAD_TRY(tell_ghosts(*present, Ino::none));
+      AHEAD_TRY(tell_ghosts(*present, Ino::none, !name.empty()));
       (*link)->add({.verb = name.empty() ? Verb::remove : Verb::rename,
                     .flags = Mutation::kOfVolume,
                     .time = wall_time().count(),
@@ -95,7 +95,7 @@ class Naming {
                     .offset = number});
       if (const Status saved = (*link)->save(); !saved) return explained(saved.error());
     }
-    return name.empty() ? Status() : tell_ghosts(name, root_of(volume_.id));
+    return name.empty() ? Status() : tell_ghosts(name, root_of(volume_.id), true);
   }
 
   // `change` is given the entry of the volume, and of each below it.
@@ -141,13 +141,13 @@ class Naming {
     return {};
   }
 
-  Status tell_ghosts(const std::string& name, Ino leads_to) const {
+  Status tell_ghosts(const std::string& name, Ino leads_to, bool is_renaming) const {
     for (const VolumeEntry& one : table_.volumes) {
       if (!is_at_or_below(one, volume_.id)) continue;
       const auto link = reach_as_administrator(arguments_, one.id);
       AHEAD_TRY(link);
       const uint64_t number = one.namings - (leads_to == Ino::none);
-      AHEAD_TRY(tell(**link, {number, parent(), name, leads_to}));
+      AHEAD_TRY(tell(**link, {number, parent(), name, leads_to, is_renaming}));
     }
     return {};
   }
@@ -189,6 +189,7 @@ Status take_out_of_share(const Arguments& arguments, DirectLink& root, const Vol
   if (volume.id == VolumeId::root) return Error{EINVAL, "the root volume cannot be deleted"};
   const auto check = [&](const VolumeTable& now) -> Status {
     AHEAD_TRY(check_deletable(now, volume.id));
+    AHEAD_TRY(check_volume_is_unlocked(arguments, volume));
     return arguments.has("--destroy") ? Status() : check_volume_is_empty(arguments, volume);
   };
   Naming naming(arguments, root, volume);

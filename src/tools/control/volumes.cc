@@ -29,9 +29,18 @@ void fill_in_if_empty(VolumeTable& table, const std::vector<std::string>& server
 const VolumeStatus* find_status(const Result<std::vector<VolumeStatus>>& all, VolumeId id,
                                 uint32_t generation) {
   if (!all) return nullptr;
-  const auto found = std::ranges::find_if(
-      *all, [&](const VolumeStatus& one) { return one.id == id && one.generation == generation; });
-  return found == all->end() ? nullptr : &*found;
+  const auto some = std::ranges::equal_range(*all, id, {}, &VolumeStatus::id);
+  const auto found = std::ranges::find(some, generation, &VolumeStatus::generation);
+  return found == some.end() ? nullptr : &*found;
+}
+
+// In the order that find_status() needs.
+Statuses ask_for_statuses(Caller& caller, const std::vector<std::string>& servers) {
+  Statuses statuses = caller.ask_all(control_addresses(servers), server::cluster::AskVolumes{}, 2s);
+  for (auto& all : statuses) {
+    if (all) std::ranges::sort(*all, {}, &VolumeStatus::id);
+  }
+  return statuses;
 }
 
 bool is_listed(const VolumeEntry& entry) {
@@ -49,15 +58,20 @@ std::string describe_move(const VolumeEntry& entry, const Statuses& statuses) {
   return arriving > 0 ? text : text + ", where no server has begun";
 }
 
-VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::string>& servers,
-                          const Statuses& before, const Statuses& after, double seconds) {
+VolumeSurvey::Row row_for(const VolumeTable& table, const VolumeEntry& entry,
+                          const std::vector<std::string>& servers, const Statuses& before,
+                          const Statuses& after, double seconds) {
   VolumeSurvey::Row row{entry};
+  size_t sleepers = 0, present = 0;
   for (size_t i = 0; i < servers.size(); i++) {
     const VolumeStatus* const now = find_status(after[i], entry.id, entry.generation);
     if (!now) continue;
     row.is_lost |= now->is_lost;
     row.copies += now->applied > 0 && !now->is_lost;
-    if (row.sequencer.empty()) row.status = *now;
+    // While it wakes or falls asleep, some servers have it open.
+    if (row.sequencer.empty() && (sleepers == 0 || now->is_sequencer)) row.status = *now;
+    sleepers += now->is_asleep;
+    present++;
     if (now->is_sequencer) row.sequencer = servers[i];
     const VolumeStatus* const then = find_status(before[i], entry.id, entry.generation);
     const auto rate = [&](uint64_t VolumeStatus::*count) {
@@ -68,11 +82,15 @@ VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::strin
     row.fetches_per_second += rate(&VolumeStatus::fetches);
     row.busy += rate(&VolumeStatus::busy_nanoseconds) / 1e9;
   }
+  // It could not wake without a majority.
+  if (present <= table.servers_of(entry.id).size() / 2) row.status.is_asleep = false;
   row.state = entry.is_deleted()           ? "half deleted: run `ahead volume delete` again"
               : !entry.is_attached         ? "half made: run `ahead volume create` again"
               : row.is_lost                ? kVolumeIsLost
               : row.status.is_closed       ? "closed: " + row.status.trouble
+              : row.status.is_full         ? "full: writes get ENOSPC"
               : !row.sequencer.empty()     ? "served"
+              : row.status.is_asleep       ? "asleep"
               : row.status.trouble.empty() ? "down"
                                            : "down: " + row.status.trouble;
   if (entry.is_changing_name) row.state += "; being renamed or deleted";
@@ -123,6 +141,36 @@ void leave_out_later_groups(const Arguments& arguments, std::vector<std::string>
       if (listed != servers.end()) servers.erase(listed);
     }
   }
+}
+
+// The volumes that are asleep on servers which have all been given the true table. Those refuse
+// whoever it revokes, and log that when the volume wakes.
+std::set<VolumeId> sleepers_that_have(const Arguments& arguments, client::DirectLink& root,
+                                      bool has_table) {
+  std::set<VolumeId> asleep;
+  if (!has_table) return asleep;
+  const auto table = read_volume_table(arguments, root);
+  const auto tls = strongest_tls(arguments.text("DIR"));
+  if (!table || !tls) return asleep;
+  Caller caller(*tls);
+  for (const GroupEntry& group : table->groups) {
+    const auto copies = caller.ask_all(control_addresses(group.servers),
+                                       server::cluster::ExchangeTables{table->version, *table}, 1s);
+    std::vector<std::string> informed;
+    for (size_t i = 0; i < copies.size(); i++) {
+      if (copies[i] && copies[i]->version >= table->version) informed.push_back(group.servers[i]);
+    }
+    if (informed.size() <= group.servers.size() / 2) continue;
+    const Statuses statuses = ask_for_statuses(caller, informed);
+    for (const VolumeEntry& volume : table->volumes) {
+      if (std::ranges::all_of(statuses, [&](const auto& all) {
+            const VolumeStatus* const status = find_status(all, volume.id, volume.generation);
+            return status && status->is_asleep;
+          }))
+        asleep.insert(volume.id);
+    }
+  }
+  return asleep;
 }
 
 }  // namespace
@@ -377,8 +425,10 @@ Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& r
   const auto table = revoke_in_table(arguments, root, orders);
   AHEAD_TRY(table);
   std::map<GroupId, Error> silent;
+  const std::set<VolumeId> asleep = sleepers_that_have(arguments, root, table->version > 0);
   for (const VolumeEntry& volume : table->volumes) {
-    if (volume.id == VolumeId::root || silent.contains(volume.group)) continue;
+    if (volume.id == VolumeId::root || silent.contains(volume.group) || asleep.contains(volume.id))
+      continue;
     if (!table->find_group(volume.group)) continue;  // it was half made when its group was removed
     const auto link = reach_as_administrator(arguments, volume.id);
     for (const Revoke& order : orders) {
@@ -425,16 +475,18 @@ Result<VolumeSurvey> VolumeSurvey::take(const Arguments& arguments, bool measure
   }
   fill_in_if_empty(survey.table, *servers);
 
-  const auto ask = [&] {
-    return caller.ask_all(control_addresses(answering), server::cluster::AskVolumes{}, 2s);
-  };
+  const auto ask = [&] { return ask_for_statuses(caller, answering); };
   const Clock::time_point began = Clock::now();
   const Statuses before = ask();
   if (measures_load) std::this_thread::sleep_for(500ms);
   const std::chrono::duration<double> took = Clock::now() - began;
   const Statuses after = measures_load ? ask() : before;
+  for (const auto& all : after) {
+    if (all && !all->empty())
+      survey.oldest_release = std::min(survey.oldest_release, all->front().newest_version);
+  }
   for (const VolumeEntry& entry : survey.table.volumes) {
-    survey.rows.push_back(row_for(entry, answering, before, after, took.count()));
+    survey.rows.push_back(row_for(survey.table, entry, answering, before, after, took.count()));
   }
   return survey;
 }
@@ -446,7 +498,7 @@ Status VolumeSurvey::check_served() const {
     if (!row.entry.is_attached) continue;
     if (row.status.is_closed) return Error{EAGAIN, path + " is closed: " + row.status.trouble};
     // Without a table, the group's own status has said that.
-    if (row.sequencer.empty() && table.version > 0)
+    if (row.sequencer.empty() && !row.status.is_asleep && table.version > 0)
       return Error{EAGAIN, path + " has no sequencer"};
   }
   return {};
@@ -486,6 +538,7 @@ void VolumeSurvey::print_json() const {
          {"copies", row.copies},
          {"files", row.status.inodes},
          {"bytes", row.status.content_bytes},
+         {"reserved_bytes", row.entry.reserved_bytes},
          {"operations_per_second", row.operations_per_second},
          {"mutations_per_second", row.mutations_per_second},
          {"fetches_per_second", row.fetches_per_second},

@@ -38,6 +38,7 @@ enum class ParentTime : uint8_t { now, kept };  // the mtime of the folder in wh
 struct Numbering {
   std::optional<VolumeId> wanted;  // if it is free
   size_t least_other = 0;          // if it is not: those before are for the backup's other volumes
+  bool is_exact = false;           // no later one than that will do
 };
 void add_vacancies(VolumeTable& table, size_t least_size);
 Status create_volume(const Arguments& arguments, ParentTime parent_time, Numbering numbering);
@@ -103,6 +104,7 @@ struct VolumeSurvey {
 
   VolumeTable table;
   std::vector<Row> rows;
+  FormatVersion oldest_release = kNewestVersion;  // of the servers that have answered
 };
 
 }  // namespace ahead::tools

@@ -118,8 +118,11 @@ Status Conveyor::report_read_of_tree(Ino top) {
 }
 
 Result<Ino> Conveyor::new_ino(Ino folder) {
-  if (inos_.count == 0) send(MoreInos{});
-  AHEAD_TRY(receive_until([&] { return inos_.count > 0; }));
+  while (inos_.count == 0 || !fits_in(volume_of(folder), inos_.first)) {
+    inos_ = {};
+    send(MoreInos{});
+    AHEAD_TRY(receive_until([&] { return inos_.count > 0; }));
+  }
   inos_.count--;
   return in_volume(volume_of(folder), inos_.first++);
 }

@@ -73,8 +73,6 @@ struct LeaseTable {
     return slot;
   }
 
-  // When each volume's leases end, by CLOCK_BOOTTIME, which goes on while a laptop is suspended.
-  std::atomic<Time> until[kMaxVolumes];
   std::atomic<uint64_t> withdrawals;  // rises after each
   // A job that has not yet heard of this generation of the user's groups must use no lease.
   std::atomic<uint64_t> groups_generation;
@@ -88,6 +86,9 @@ struct LeaseTable {
   std::atomic<bool> has_saved_all;
   // The files to which the mount has taken writes that the cache does not show yet.
   FileFilter<256> unsaved;
+  // When each volume's leases end, by CLOCK_BOOTTIME, which goes on while a laptop is suspended.
+  // It comes here so that the first volumes' are on the same page as the above.
+  std::atomic<Time> until[kMaxVolumes];
   alignas(64) Entry entries[kLeaseSlots];
   // See client/mount_state/mapped_files.h. A false hit costs round trips, so it is large.
   FileFilter<1 << 16> mapped;

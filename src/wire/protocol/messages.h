@@ -80,9 +80,10 @@ struct Ping {
   bool wants_news = false;  // a follower is to answer it again if it becomes the sequencer
   SiteNumber site = 0;      // the latest that the client knows of
   std::string writ;         // that site's, if this server is of an earlier one: see Promotion
+  bool lets_sleep = false;  // the sender has no need of the volume if it is asleep
 
   AHEAD_FIELDS(sent)
-  AHEAD_ADDED_FIELDS(wants_news, site, writ)
+  AHEAD_ADDED_FIELDS(wants_news, site, writ, lets_sleep)
 };
 
 struct Pong {
@@ -109,10 +110,12 @@ struct Pong {
   std::optional<Promotion> promotion;  // if it is later than the Ping's site
   // Only while there is a standby: a complete cut has the volume's log up to here.
   std::optional<uint64_t> at_standby;
+  // From the sequencer: nobody has used the volume for long, so please hang up unless you need it.
+  bool is_idle = false;
 
   AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
   AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control, retired_servers, will_tell, held, is_full,
-                     version, members, promotion, at_standby)
+                     version, members, promotion, at_standby, is_idle)
 };
 
 // Each Batch gets one Judgement, in its stream's order. Whenever it sends a batch, for the first

@@ -274,7 +274,7 @@ struct Request {
                    ListRevocations, ReportReads, ManageVolumes, ListQuotas, SetQuota, CountUsage,
                    CorrectUsage, ListSnapshots, CreateSnapshot, DeleteSnapshot, ScheduleSnapshots,
                    FetchVersions, FenceStream, FetchOutline, TellHostRoll, TellOfCloses,
-                   ReportLosses, ListLosses>;
+                   ReportLosses, ListLosses, LockSnapshot>;
 
   uint64_t id = 0;
   Question question;

@@ -33,8 +33,18 @@ struct Promotion {
   Time promoted_at = 0;
   bool is_whole = false;  // the site before had been closed to users by the time of the cut
   std::vector<std::string> former_servers;  // "host:port"
+  std::vector<VolumeId> emptied;            // scratch volumes, whatever `is_whole` says
 
-  AHEAD_FIELDS(site, writ, points, cut_at, promoted_at, is_whole, former_servers)
+  AHEAD_FIELDS(site, writ, points, cut_at, promoted_at, is_whole, former_servers, emptied)
+};
+
+// A volume that the standby does not hold, and what a promotion makes it again with.
+struct ScratchVolume {
+  VolumeId id{};
+  uint32_t mode = 0, uid = 0, gid = 0;  // of its root
+  std::string settings;                 // an encoded tools::VolumeSettings
+
+  AHEAD_FIELDS(id, mode, uid, gid, settings)
 };
 
 // What one user's clients had saved, and a promoted site lacks. It is a row of the root volume.

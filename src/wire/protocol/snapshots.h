@@ -27,6 +27,7 @@ struct SnapshotMark {
 
 struct VolumeSnapshot {
   SnapshotMark mark() const { return {id, term, taken}; }
+  bool is_locked() const { return locked_until != 0; }
 
   SnapshotId id = 0;
   SnapshotSlot slot{};
@@ -41,9 +42,12 @@ struct VolumeSnapshot {
   // of day may be wrong. Servers before version 8 leave it out.
   std::optional<Time> time_left;
   TermId term{};  // of the sequencer that took it, from version 10 on
+  // From version 13 on. Nobody can delete it until that time of day, nor until `lock_left` has been
+  // counted down like `time_left`. Both are 0 if it has no lock.
+  Time locked_until = 0, lock_left = 0;
 
   AHEAD_FIELDS(id, slot, name, taken, expires, schedule, token, is_published)
-  AHEAD_ADDED_FIELDS(time_left, term)
+  AHEAD_ADDED_FIELDS(time_left, term, locked_until, lock_left)
 };
 
 struct SnapshotSchedule {
@@ -58,15 +62,19 @@ struct SnapshotSchedule {
 struct SnapshotReport {
   std::vector<VolumeSnapshot> snapshots;  // oldest first
   std::vector<SnapshotSchedule> schedules;
+  std::vector<uint64_t> frees;  // if asked for: the bytes that only that one of `snapshots` holds
 
   AHEAD_FIELDS(snapshots, schedules)
+  AHEAD_ADDED_FIELDS(frees)
 };
 
 // Answered with Reply::snapshots.
 struct ListSnapshots {
   Ino root{};
+  bool measures = false;  // for SnapshotReport::frees, which takes a pass over every inode
 
   AHEAD_FIELDS(root)
+  AHEAD_ADDED_FIELDS(measures)
 };
 
 // EEXIST if the name is taken, EMLINK if the volume has as many as it can, and ENOTDIR if its root
@@ -80,11 +88,23 @@ struct CreateSnapshot {
   AHEAD_FIELDS(root, name, token, lifetime)
 };
 
+// EPERM if it is locked.
 struct DeleteSnapshot {
   Ino root{};
   SnapshotId id = 0;
 
   AHEAD_FIELDS(root, id)
+};
+
+// From version 13. ENOENT if there is no such snapshot, EPERM if it is locked for longer already,
+// and EINVAL if `until` has passed or is more than kLongestSnapshotLock away.
+inline constexpr Time kLongestSnapshotLock = 100 * 366 * 24 * 3600LL * kSecond;
+struct LockSnapshot {
+  Ino root{};
+  SnapshotId id = 0;
+  Time until = 0;
+
+  AHEAD_FIELDS(root, id, until)
 };
 
 // Replaces the schedule of that name, or with `keep` 0 removes it. EMLINK if the schedules together

@@ -71,11 +71,14 @@ struct VolumeEntry {
   bool is_changing_name = false;
   uint64_t namings = 0;  // rises with each step of one, here or above: see NameGhost
   Ino deleted_from{};    // the folder that held its name
+  // From version 13 on. Its group's other volumes leave it so much of each disk, less what it has.
+  uint64_t reserved_bytes = 0;
 
   bool operator==(const VolumeEntry&) const = default;
   AHEAD_FIELDS(id, path, above, group, generation, first_position, moving_to, next_generation,
                freeze)
-  AHEAD_ADDED_FIELDS(seat, is_attached, is_disputed, is_changing_name, namings, deleted_from)
+  AHEAD_ADDED_FIELDS(seat, is_attached, is_disputed, is_changing_name, namings, deleted_from,
+                     reserved_bytes)
 };
 
 // From kStandbyVersion on, once the share has had a standby.
@@ -84,8 +87,11 @@ struct Sites {
   // Each holds what the serving group of the same id does. `numbers` goes with `servers`.
   std::vector<GroupEntry> standby;
   std::optional<Promotion> promotion;  // that made the present site
+  // The servers keep what the site before this one needs to return without copying everything.
+  bool awaits_former_site = false;
+  std::vector<ScratchVolume> scratch;
 
-  AHEAD_FIELDS(share, standby, promotion)
+  AHEAD_FIELDS(share, standby, promotion, awaits_former_site, scratch)
 };
 
 // One row of the root volume. It is empty until a second group or volume, or a standby, is added.
@@ -130,10 +136,11 @@ struct VolumeTable {
 
   // The lowest that none of the group's volumes has, so that their sequencers are spread evenly.
   uint32_t free_seat(GroupId group) const {
-    uint32_t seat = 0;
-    const auto has_it = [&](const auto& one) { return one.group == group && one.seat == seat; };
-    while (std::ranges::any_of(volumes, has_it)) seat++;
-    return seat;
+    std::vector<bool> is_taken(volumes.size() + 1);
+    for (const VolumeEntry& one : volumes) {
+      if (one.group == group && one.seat < is_taken.size()) is_taken[one.seat] = true;
+    }
+    return std::find(is_taken.begin(), is_taken.end(), false) - is_taken.begin();
   }
 
   // Each change raises it, to no less than the time of day. So a table from a time that the first
@@ -304,8 +311,11 @@ struct NameGhost {
   Ino folder{};
   std::string name;
   Ino leads_to{};
+  // Without this an erasure is a step of a deletion, and gives EPERM while a snapshot is locked.
+  bool spares_volume = false;
 
   AHEAD_FIELDS(number, folder, name, leads_to)
+  AHEAD_ADDED_FIELDS(spares_volume)
 };
 
 // From version 10. Undoes PinFolders for a folder that has no volume below it in a table whose last
@@ -324,10 +334,20 @@ struct MarkNameless {
   AHEAD_FIELDS(is_nameless)
 };
 
+// From version 13. Takes all its locks in this volume from the stream that holds a lock on `file`,
+// as if its client had been silent for too long. Does nothing if it holds none there.
+struct FenceHolder {
+  Ino file{};
+  uint64_t stream = 0;
+
+  AHEAD_FIELDS(file, stream)
+};
+
 // Only with a server's credentials, or else EACCES. Each is safe to repeat.
 struct ManageVolumes {
   std::variant<ReadVolumeTable, WriteVolumeTable, PinFolders, AnchorVolume, AdvanceWallChange,
-               UpdateGhost, SettleAgain, AdmitUsers, NameGhost, UnpinFolder, MarkNameless>
+               UpdateGhost, SettleAgain, AdmitUsers, NameGhost, UnpinFolder, MarkNameless,
+               FenceHolder>
       order;
 
   AHEAD_FIELDS(order)
@@ -360,11 +380,14 @@ struct VolumeStatus {
   bool lacks_descriptors = false;         // its server has too few for another volume
   bool is_closed = false;                 // to all but servers, for the reason in `trouble`
   FormatVersion newest_version = 0;       // of its server; 0 before version 9
+  bool is_asleep = false;  // the rest is as it was when it fell asleep: see volumes/sleep.h
+  bool is_full = false;    // its sequencer refuses writes for want of disk space
 
   AHEAD_FIELDS(id, generation, is_arriving, is_sequencer, applied, durable, inodes, content_bytes,
                connections, guesses, mutations, fetches, busy_nanoseconds, trouble)
   AHEAD_ADDED_FIELDS(used_bytes, quota_bytes, users_near_quota, snapshots, snapshot_overdue_seconds,
-                     is_lost, highest_lease, lacks_descriptors, is_closed, newest_version)
+                     is_lost, highest_lease, lacks_descriptors, is_closed, newest_version,
+                     is_asleep, is_full)
 };
 
 }  // namespace ahead::inline wire

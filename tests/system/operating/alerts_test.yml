@@ -14,6 +14,10 @@ tests:
       - {series: 'ahead_volume_sequencer{instance="b", volume="0"}', values: 0x50 1x69}
       - {series: 'ahead_volume_log_position{instance="a", volume="0"}', values: 100+100x120}
       - {series: 'ahead_volume_log_position{instance="b", volume="0"}', values: 90+100x120}
+      - {series: 'ahead_volume_sequencer{instance="a", volume="2"}', values: 0x109 1 0 1 0 1 0 1 0 1 0 0}
+      - {series: 'ahead_volume_asleep{instance="a", volume="2"}', values: 1x109 0 1 0 1 0 1 0 1 0 1 1}
+      - {series: 'ahead_volume_full{instance="a", volume="0"}', values: 0x120}
+      - {series: 'ahead_disk_sync_seconds{instance="a"}', values: 0.01x60 0.5x2 0.01x57}
       - {series: 'ahead_disk_free_bytes{instance="a"}', values: 1000000000000-1000x120}
       - {series: 'ahead_volume_used_bytes{instance="a", volume="0"}', values: 5000x120}
       - {series: 'ahead_volume_quota_bytes{instance="a", volume="0"}', values: 0x120}
@@ -37,6 +41,8 @@ tests:
       - {series: 'ahead_volume_sequencer{instance="a", volume="1"}', values: 1x109 0 1 0 1 0 1 0 1 0 1 1}
       - {series: 'ahead_volume_log_position{instance="a", volume="0"}', values: 100+100x120}
       - {series: 'ahead_volume_log_position{instance="b", volume="0"}', values: 90x120}
+      - {series: 'ahead_volume_full{instance="a", volume="0"}', values: 1x120}
+      - {series: 'ahead_disk_sync_seconds{instance="a"}', values: 0.5x120}
       - {series: 'ahead_disk_free_bytes{instance="a"}', values: 13000000000-100000000x120}
       - {series: 'ahead_volume_used_bytes{instance="a", volume="0"}', values: 950x120}
       - {series: 'ahead_volume_quota_bytes{instance="a", volume="0"}', values: 1000x120}
@@ -55,6 +61,8 @@ tests:
           - {labels: '{alertname="AheadVolumeHasNoSequencer"}', value: 1}
           - {labels: '{alertname="AheadSequencerKeepsChanging"}', value: 1}
           - {labels: '{alertname="AheadServerIsBehind"}', value: 1}
+          - {labels: '{alertname="AheadDiskIsSlow"}', value: 1}
+          - {labels: '{alertname="AheadVolumeIsFull"}', value: 1}
           - {labels: '{alertname="AheadDiskIsFull"}', value: 1}
           - {labels: '{alertname="AheadDiskIsFilling"}', value: 1}
           - {labels: '{alertname="AheadVolumeIsNearItsQuota"}', value: 1}

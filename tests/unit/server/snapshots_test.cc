@@ -111,6 +111,27 @@ Mutation remove_folder(Ino folder, std::string_view name) {
   return {.verb = Verb::remove, .flags = Mutation::kFolder, .folder = folder, .name = name};
 }
 
+TEST_F(SnapshotsTest, ALockHoldsAgainstAServersCredentialsAFailoverAndAClockThatIsSetForward) {
+  constexpr Time kNow = 1'800'000'000 * kSecond, kHour = 3600 * kSecond;
+  sequencer->set_time_of_day(kNow);
+  take("kept");
+  const DeleteSnapshot deletion{Ino::root, 1};
+  EXPECT_EQ(order(ann, LockSnapshot{Ino::root, 1, kNow + kHour}), EACCES);
+  EXPECT_EQ(order(root, LockSnapshot{Ino::root, 2, kNow + kHour}), ENOENT);
+  EXPECT_EQ(order(root, LockSnapshot{Ino::root, 1, INT64_MAX}), EINVAL);
+  EXPECT_EQ(order(root, LockSnapshot{Ino::root, 1, kNow + kHour}), 0);
+  EXPECT_EQ(order(root, LockSnapshot{Ino::root, 1, kNow + kSecond}), EPERM);
+  fail_over();
+  root.caller->is_server = true;
+  sequencer->set_time_of_day(kNow + 1000 * kHour);
+  pass_time(kHour - kSecond);
+  EXPECT_EQ(order(root, deletion), EPERM);
+  EXPECT_EQ(order(root, ManageVolumes{NameGhost{1, Ino::root, "chip", Ino::none}}), EPERM);
+  pass_time(kSecond);
+  EXPECT_EQ(order(root, deletion), 0);
+  EXPECT_EQ(top_of("kept"), Ino::none);
+}
+
 TEST_F(SnapshotsTest, EachShowsItsMomentWhateverHappensAfterwards) {
   std::mt19937 random(17);
   std::vector<Ino> folders = {Ino::root}, files;

@@ -181,7 +181,7 @@ long prepare(Mutation& mutation) REQUIRES_JOB_LOCK {
   if (mutation.changes_bytes())
     AHEAD_PASS(await_long_write(mutation.ino) ?: admit_change_of_pages(mutation.ino));
   if (mutation.verb != Verb::create) return 0;
-  mutation.ino = job().inos.peek();
+  mutation.ino = job().inos.peek_for(volume_of(mutation.folder));
   if (mutation.ino == Ino::none) return need_progress("inode numbers");
   mutation.ino = in_volume(volume_of(mutation.folder), static_cast<uint64_t>(mutation.ino));
   return 0;

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "server/cluster/peers/membership.h"
+#include "server/cluster/peers/operator_messages.h"
 #include "server/cluster/peers/site_messages.h"
 #include "server/log/log.h"
 #include "wire/protocol/cuts.h"
@@ -88,6 +89,8 @@ struct Report {
   std::optional<Position> kept_after;  // these two are from Log::keep_after()
   uint64_t kept_budget = 0;
 
+  Time sync_time = 0;  // of its disk, lately: see disk_health.h
+
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
   bool holds(Position position) const {
@@ -104,7 +107,7 @@ struct Report {
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
   AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps, founding_id, has_no_past, opened_at,
                      store_foundings, copying_from, has_full_volume, has_spent_reserve,
-                     has_hung_disk, is_leaving, recovery, kept_after, kept_budget)
+                     has_hung_disk, is_leaving, recovery, kept_after, kept_budget, sync_time)
 };
 
 struct Nothing {
@@ -268,8 +271,10 @@ struct ExchangeTables {
 
 struct AskVolumes {
   using Answer = std::vector<VolumeStatus>;
+  std::vector<VolumeId> to_wake;
 
   AHEAD_FIELDS()
+  AHEAD_ADDED_FIELDS(to_wake)
 };
 
 // These three, and those that lend a snapshot or a chunk, are about one generation of one volume,
@@ -359,7 +364,8 @@ using PeerRequest =
                  AddServer, RemoveServer, AskHead, ExchangeTables, AskVolumes, FreezeVolume,
                  GetEntries, ManageVolume, AskGhost, TakeCut, PauseVolumes, ReleaseVolumes, AskSite,
                  AskCut, GetLog, TellCuts, FreezeStandby, PromoteStandby, CloseSite, HaltSite,
-                 GetRecords>;
+                 GetRecords, GetPaths, GetRowsAtCut, DrillStandby, AskSlumbers, AskClients,
+                 AskLocks>;
 
 struct PeerCall {
   FormatVersion version = kNewestVersion;  // the caller's

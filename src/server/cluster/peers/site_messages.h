@@ -67,8 +67,11 @@ struct SiteStatus {
   std::vector<MirrorStatus> mirrors;
   std::string trouble;
   std::vector<std::string> lost_paths;
+  std::string exported_to;  // where a server of the old site has put the files of `lost_paths`
+  std::string drill;        // the address of the one that it runs
 
-  AHEAD_FIELDS(group, is_standby, site, is_closed, complete, mirrors, trouble, lost_paths)
+  AHEAD_FIELDS(group, is_standby, site, is_closed, complete, mirrors, trouble, lost_paths,
+               exported_to, drill)
 };
 
 // For any server of either site.
@@ -104,6 +107,24 @@ struct GetLog {
   uint64_t bytes = 0;
 
   AHEAD_FIELDS(after, offset, bytes)
+};
+
+// For feed_of() a volume at the main site. A path is empty if the volume has no name for the inode.
+struct GetPaths {
+  using Answer = std::vector<std::string>;
+  std::vector<Ino> inos;
+
+  AHEAD_FIELDS(inos)
+};
+
+// For a promoted server: rows of a volume as they were at the promotion's cut. It may answer for
+// only the first keys. ENOENT if it has not kept that state.
+struct GetRowsAtCut {
+  using Answer = std::vector<std::optional<std::string>>;
+  VolumePoint cut;
+  std::vector<std::string> keys;
+
+  AHEAD_FIELDS(cut, keys)
 };
 
 // What follows the control address, for GetLog and for loans. It holds for every generation.
@@ -155,6 +176,20 @@ struct PromoteStandby {
   std::string certificate, key;    // a server's
 
   AHEAD_FIELDS(promotion, cut, term, revocations, left_out, certificate, key)
+};
+
+// For one server of each of the standby's groups: see server/volumes/standby/drill.h.
+struct DrillStandby {
+  using Answer = SiteStatus;
+  enum class Step : uint8_t { prepare, start, end };
+
+  Step step{};
+  // The rest is for `start`. In the order's cut, `standby` has the drill's own servers.
+  PromoteStandby order;
+  uint64_t cluster = 0;  // the copy's id
+  std::string servers_authority, users_authority;
+
+  AHEAD_FIELDS(step, order, cluster, servers_authority, users_authority)
 };
 
 // A closed server of the main site admits no user, even after a restart, but feeds the standby.

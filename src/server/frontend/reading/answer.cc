@@ -4,6 +4,7 @@
 #include "server/frontend/reading/fetch.h"
 #include "server/store/fsck.h"
 #include "server/store/history.h"
+#include "server/store/snapshot_sizes.h"
 #include "server/store/usage.h"
 
 namespace ahead::server {
@@ -20,8 +21,10 @@ Answer begin_answer(const Store& store, const Identity& user, Handles& handles,
   if (std::holds_alternative<ListQuotas>(question)) {
     return [snapshot, user] { return Reply{.quotas = list_quotas(*snapshot, user)}; };
   }
-  if (std::holds_alternative<ListSnapshots>(question)) {
+  if (const auto* const list = std::get_if<ListSnapshots>(&question)) {
     if (!user.is_root()) return [] { return Reply{.error = EACCES}; };
+    if (list->measures)
+      return [snapshot, sizes = SnapshotSizes(*snapshot)]() mutable { return sizes.next(); };
     return [snapshot] { return Reply{.snapshots = list_snapshots(*snapshot)}; };
   }
   if (std::holds_alternative<CountUsage>(question)) {

@@ -17,7 +17,7 @@ Space disk_space_for_users(const Store& store) {
   static auto& by_folder = *new std::map<std::string, Shown>;
 
   Space space = store.space();
-  space.free_bytes = store.room().for_users();
+  space.free_bytes = store.room_for_users();
   const std::lock_guard lock(mutex);
   Shown& shown = by_folder[store.folder()];
   const auto [less, more] = std::minmax(shown.free_bytes, space.free_bytes);

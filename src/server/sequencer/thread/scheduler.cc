@@ -161,6 +161,8 @@ void Scheduler::charge(Queue& queue, Clock::time_point began, Clock::time_point 
   now_ = now;
   User& user = *queue.user_;
   const Clock::duration took = now - began;
+  const std::atomic_ref busy(queue.caller_->busy_nanoseconds);
+  busy.store(busy.load(std::memory_order_relaxed) + took.count(), std::memory_order_relaxed);
   if (std::exchange(user.group, group_) != group_) user.spent_in_group = {};
   user.spent_in_group += took;
   if (took > kTimeSlice) {

@@ -45,6 +45,7 @@ class SequencerThread::Loop {
   Loop(SequencerThread& owner, const Sequencer::Options& options, Store& store, Log& log,
        Counters& counters)
       : owner_(owner),
+        store_(store),
         log_(log),
         counters_(counters),
         knows_the_time_(options.knows_the_time),
@@ -92,6 +93,7 @@ class SequencerThread::Loop {
   void run_job(Queue& queue, ContentJob& job, bool is_large);
 
   SequencerThread& owner_;
+  const Store& store_;
   Log& log_;
   Counters& counters_;
   const std::function<bool()> knows_the_time_;
@@ -170,7 +172,7 @@ std::list<SequencerThread::Loop::Group>::iterator SequencerThread::Loop::next_to
 }
 
 void SequencerThread::Loop::tick() {
-  owner_.is_full_ = !log_.has_room();
+  owner_.is_full_ = !log_.has_room() || store_.is_crowded_out();
   sequencer_.tick(kTick.count(), owner_.is_full_);
   sequencer_.raise_version(log_.common_version());
   crowded_ = std::exchange(batches_since_tick_, 0) >= kCrowdBatchesPerTick;

@@ -30,7 +30,7 @@ Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan,
   made.volume_ = *id;
   made.files_ = std::max<uint64_t>(plan.files / plan.volumes.size(), 1);
   made.one_folder_ = plan.one_folder;
-  while (made.leases_.size() * kLeaseInos < 4 + 2 * made.folders() + made.files_) {
+  while (made.leases_.size() * lease_size_in(made.volume_) < 4 + 2 * made.folders() + made.files_) {
     const auto lease = link.lease();
     AHEAD_TRY(lease);
     made.leases_.push_back(*lease);
@@ -60,8 +60,8 @@ Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan,
 }
 
 Ino Sources::ino(uint64_t number) const {
-  return in_volume(volume_,
-                   static_cast<uint64_t>(leases_[number / kLeaseInos]) + number % kLeaseInos);
+  return in_volume(volume_, static_cast<uint64_t>(leases_[number / lease_size_in(volume_)]) +
+                                number % lease_size_in(volume_));
 }
 
 Sources::File Sources::file(uint64_t number) const {
