@@ -69,11 +69,10 @@ They are in `bench/flows`. These are single runs in `ahead shell` over 60 ms aft
 | `rake` | 5.15 | 5.65 | 2.9 s for "a question that has not been shown" |
 | `mypy` | 1.95 | 3.35 | None; 0.5 s of forks for 477 checkpoints of 8 processes |
 
-Two kinds of wait are left. Neither has been cured.
+Two kinds of wait were left.
 
 - **`fstat` of a local file with held changes.** `cc1` asks it of its output, only for the size of a buffer. It cost the older flows `scons` 20 s and `meson` 43 s, summed, since their temporary files and ccache's are not in `$TMPDIR`.
   `--private` and `--private-tmp` avoid it.
-- **A timer that is set after printing.** It waits for that output to be shown, in case it is the time limit for an answer. By reading, Ruby sets one for its threads.
-  A cure would set it at once, and move it later only if the process then reads from outside.
+- **A timer that is set after printing,** which has [since been cured](what-still-waits.md).
 
 The runtime has not been profiled under threads: the machine was too busy for that to mean anything.

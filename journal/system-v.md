@@ -18,7 +18,14 @@ We had [written that this could not be helped](beyond-checkpoints.md), since any
 | Hold a message as output, and let a receiver of the job take it first | Not built. If the take is undone after the send has been released, an outsider has found the queue empty when it was not. After a rollback of the daemon, hundreds of messages would also have to fit into 16 KiB |
 | The sender stays in `msgsnd` until a receiver has taken its offer | Chosen. The kernel too gives a message straight to a waiting receiver, so the queue is empty throughout in the true run as well |
 
-The price is that the sender depends on the receiver, as a pipe's writer depends on the reader who made its room. `msgctl` also does not count such a message in the last sender's and receiver's pids and times.
+At first the sender depended on its receiver, so that an undone take undid the send. That rolls back a process which has learned nothing.
+
+| Option | Outcome |
+|---|---|
+| The supervisor puts a message whose take was undone into the kernel's queue | Not built. The sender's later changes to the share can be saved first, so an outsider could see those and miss the message |
+| The sender waits for the take to be confirmed, unless the receiver has no doubts of its own, or has last heard from this sender | Chosen. A lock's holder leaves its offer standing instead, and the reply settles it. It also saves a checkpoint for each message |
+
+The job's own `msgctl` and `semctl` show the pids and times of such steps. Nothing can set those in the kernel, so an outsider's do not: that is the known issue ipc1.
 
 A receiver cannot sleep in the kernel, where it would take an outsider's message under a guess and no offer could wake it. So it looks every 5 ms, until the first outsider's message sends it back to the kernel for good.
 
@@ -32,7 +39,8 @@ A receiver cannot sleep in the kernel, where it would take an outsider's message
 
 Our first plan watched only the holder. But the daemon acts on the holder's behalf, and if it writes a file then an outsider who has the real semaphore meanwhile sees that. So whoever takes a message from a section comes into it, and its next other call waits until the section has ended or is real.
 
-One case has no true run: a section has passed a message, must then become real, and an outsider has used the semaphore in between. It ends the job with a message. It needs the first outsider ever to come within the first such section, since either event ends elision for that set.
+One case has no true run: a section has passed a message, must then become real, and an outsider has used the semaphore in between. It ends the job with a message, and is the known issue ipc2. It needs the first outsider ever to come within the first such section, since either event ends elision for that set.
+The cure would be to roll both processes back to before the section, but its start may be confirmed by then. To take the real semaphore at the first message instead would show outsiders the holds of wrong guesses.
 
 ## What it gained
 

@@ -49,6 +49,8 @@ struct Remark : RecordOf<Record::Kind::remark> {
   // It is released only once all spent checkpoints are dead and all output to the share is saved,
   // and no batch is sent between its confirmation and then.
   bool awaits_clones = false;
+  bool calls_attention =
+      false;  // its process's, as it is released: see runtime/kernel/late_timers.h
 };
 
 // What changes to the share and to local files have in common.

@@ -6,6 +6,15 @@ namespace ahead::run {
 
 bool SystemVStep::is_open() const { return description->holders > 0; }
 
+void SystemVStep::note_use() const {
+  const auto note = [&](int which, pid_t pid) {
+    if (used_at > std::max(object->uses[which].at, object->really_used_at[which]))
+      object->uses[which] = {pid, used_at};
+  };
+  if (state == (size == 0 ? kBegun : kTaken)) note(0, maker);
+  if (state == kTaken) note(1, taker);
+}
+
 SystemVObject* SystemV::find_any(SystemVObject::Kind kind, int id) {
   for (SystemVObject& object : objects) {
     if (object.kind == kind && object.id == id) return &object;
@@ -18,15 +27,17 @@ SystemVObject* SystemV::find(SystemVObject::Kind kind, int id) {
   return object && !object->is_left_to_kernel ? object : nullptr;
 }
 
-SystemVStep& SystemV::begin_step(Process& actor, SystemVObject& object, size_t text_size) {
-  SystemVStep& step = job().heap.make<SystemVStep>(text_size);
+SystemVStep& SystemV::begin_step(Process& actor, SystemVObject& object, size_t size) {
+  SystemVStep& step = job().heap.make<SystemVStep>(size);
   step.object = &object;
-  step.size = text_size;
+  step.maker = actor.pid;
+  step.used_at = read_clock(CLOCK_REALTIME);
+  step.size = size;
   step.description = &Description::open(actor, actor, {});
   step.description->role = Description::Role::system_v;
   step.description->system_v = &step;
   job().journal.charge(step.description->edit(actor, step.state, SystemVStep::kBegun),
-                       sizeof step + text_size);
+                       sizeof step + size);
   steps.push(step);
   return step;
 }
@@ -38,6 +49,7 @@ SystemVStep* SystemV::find_step(Position id) {
 }
 
 void SystemV::destroy(SystemVStep& step) {
+  step.note_use();
   steps.remove(step);
   job().heap.destroy(step, step.size);
 }

@@ -50,7 +50,10 @@ struct Rules<Remark> {
   static void confirm(Remark& remark, Confirmation& batch) {
     batch.awaits_clones |= remark.awaits_clones;
   }
-  static constexpr Nothing add_history{}, undo{}, cancel{}, redo{}, retire{};
+  static void retire(Remark& remark, Retirement&) REQUIRES_JOB_LOCK {
+    if (remark.calls_attention) call_attention(*remark.process);
+  }
+  static constexpr Nothing add_history{}, undo{}, cancel{}, redo{};
 };
 
 void restore_offset(const Writing& write) REQUIRES_JOB_LOCK {

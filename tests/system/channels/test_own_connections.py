@@ -1,10 +1,12 @@
 """A connection to the job's own listener is a channel from its connect to its close: see runtime/syscalls/own_connections.h."""
+import errno
+import os
 import shlex
 import socket
 import subprocess
 
 import pytest
-from harness import PYTHON, local
+from harness import PYTHON, eventually, local
 from harness.stale import NEW, OLD, Stale, await_rest
 
 START = """import os, random, select, socket, subprocess, threading
@@ -159,6 +161,16 @@ os.mkdir("first"), listener.close(), print(port, flush=True), input()"""), stdin
     job.tell(), job.finish()
 
 
+def test_the_port_of_a_killed_server_is_free_though_the_job_has_steps_unconfirmed(lab):
+    client = lab.client("client")
+    server = shlex.quote(START + "print(os.getpid(), listener.getsockname()[1]), threading.Event().wait()")
+    job = client.start(f"{PYTHON} -uc {server} & read; mkdir change; wait", stdin=subprocess.PIPE)
+    pid, port = map(int, job.read_line().split())
+    await_rest(job), client.link("--cut"), job.tell(), await_rest(job), os.kill(pid, 9)
+    eventually(lambda: socket.socket().connect_ex(("127.0.0.1", port)) == errno.ECONNREFUSED)
+    client.link("--heal"), job.finish()
+
+
 def test_addresses_errors_and_a_full_queue_are_the_kernels(lab):
     script = python("""V4, V6 = socket.AF_INET, socket.AF_INET6
 kinds = [(V4, "", 0), (V4, "127.0.0.2", 0)] + [(V6, "::", 0), (V6, "::", 1)] * socket.has_dualstack_ipv6()
@@ -172,3 +184,13 @@ print(attempt(near.connect, listener.getsockname()), attempt(one.recv, 1), attem
 small = socket.create_server(("127.0.0.1", 0), backlog=1); ends = [socket.socket() for _ in range(3)]
 for end in ends: end.setblocking(False), print(end.connect_ex(small.getsockname()), len(select.select([], [end], [], 0.2)[1]))""")
     assert lab.client("client", "5ms").run(script, timeout=60).output == local(script, lab.scratch).output
+
+
+@pytest.mark.known_bug("listener1")
+def test_an_outsider_stays_behind_the_jobs_connection_when_their_listener_turns_real(lab):
+    job = lab.client("client", "5ms").start(python("""near.send(b"first"), print(listener.getsockname()[1], flush=True), input()
+listener.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8)), print(listener.accept()[0].recv(9))"""),
+                                            stdin=subprocess.PIPE)
+    with socket.create_connection(("127.0.0.1", int(job.read_line()))) as second:
+        second.send(b"second"), job.tell()
+        assert job.finish().output.endswith("b'first'\n")

@@ -2,6 +2,7 @@
 import ctypes
 import os
 import shlex
+import signal
 import struct
 import subprocess
 
@@ -126,7 +127,67 @@ libc.msgctl(replies, 0, 0), libc.semctl(lock, 0, 0)"""))
         libc.msgctl(queue, 0, 0)
 
 
+@pytest.mark.parametrize("sends", ["send(requests, b'word')", "step(-1), send(requests, b'word'), step(1)"],
+                         ids=["bare", "under the lock"])
+def test_a_sender_does_not_go_back_with_a_receiver_that_has_guessed_wrong(lab, sends):
+    """P5."""
+    stale = Stale(lab, python(f"""taken, tells = os.pipe()
+def receiver(): print("ready"), input(), print(open("header").read().strip(), receive(requests))
+def sender(): os.read(taken, 1), {sends}
+signal.signal(signal.SIGUSR1, lambda *_: os.write(tells, b"."))
+children = [fork(receiver), fork(sender)]; open("{lab.scratch}/pid", "w").write(str(os.getpid()))
+print([os.waitpid(child, 0)[1] for child in reversed(children)])"""))
+    os.kill(int((lab.scratch / "pid").read_text()), signal.SIGUSR1), await_rest(stale.job)
+    job = stale.heal()
+    assert job.output == f"{NEW} b'word'\n[0, 0]\n" and job.stats["processes_rolled_back"] == 1
+
+
+def test_a_request_that_a_wrong_guess_took_reaches_an_outsider_who_serves_it_instead(lab):
+    stale = Stale(lab, python(f"""taken, tells = os.pipe()
+def receiver(): print("ready"), input(), "{OLD}" in open("header").read() and receive(requests)
+def caller(): os.read(taken, 1), print(call(b"word")[-1])
+signal.signal(signal.SIGUSR1, lambda *_: os.write(tells, b"."))
+children = [fork(receiver), fork(caller)]; open("{lab.scratch}/numbers", "w").write(f"{{os.getpid()}} {{requests}} {{replies}}")
+print([os.waitpid(child, 0)[1] for child in children])"""))
+    pid, requests, replies = map(int, (lab.scratch / "numbers").read_text().split())
+    os.kill(pid, signal.SIGUSR1), await_rest(stale.job), stale.office.link("--heal")
+    eventually(lambda: libc.msgrcv(requests, bytes(200), 99, ctypes.c_long(0), NOWAIT) == 4)
+    libc.msgsnd(replies, struct.pack("l", 1) + b"served", 6, 0)
+    assert stale.heal().output == "b'served'\n[0, 0]\n"
+
+
+@pytest.mark.known_bug("ipc1")
+def test_an_outsider_sees_who_has_last_sent_a_message(lab):
+    job = lab.client("client", "20ms").start(python("""fork(serve), call(b"word"), print(requests, os.getpid()), input()"""),
+                                             stdin=subprocess.PIPE)
+    requests, pid = map(int, job.read_line().split())
+    libc.msgctl(requests, 2, status := ctypes.create_string_buffer(120))
+    job.tell(), job.finish()
+    assert struct.unpack_from("i", status, 96) == (pid,)
+
+
+@pytest.mark.known_bug("ipc2")
+def test_a_first_outsider_may_take_the_lock_while_a_daemon_is_about_to_write_under_it(lab):
+    """The daemon has the request, and its write must wait for the real lock, which waits for the link."""
+    stale = Stale(lab, python(f"""fork(lambda: serve(lambda text: os.mkdir("served")))
+open("{lab.scratch}/lock", "w").write(str(lock)), print("ready"), input(), open("calm").read(), print(call(b"word")[-1])"""))
+    lock = int((lab.scratch / "lock").read_text())
+    try:
+        step(lock, -1, NOWAIT) and step(lock, 1)
+        stale.office.link("--heal")
+        assert stale.job.finish(None).output == "b'1 word'\n"
+    finally:
+        libc.semctl(lock, 0, 0)
+
+
 CASES = {
+    "last users": """daemon = fork(serve); os.utime("."), call(b"word"); status = ctypes.create_string_buffer(120)
+for queue, pids in [(requests, (first, daemon)), (replies, (daemon, first))]:
+    libc.msgctl(queue, 2, status)
+    print(struct.unpack_from("2i", status, 96) == pids, [time.time() - at < 30 for at in struct.unpack_from("2l", status, 48)])
+os.waitpid(child := fork(lambda: call(b"word")), 0), libc.semctl(lock, 0, 2, status)
+print(libc.semctl(lock, 0, 11) == child, time.time() - struct.unpack_from("l", status, 48)[0] < 30)
+libc.semctl(lock, 0, 16, 1), print(libc.semctl(lock, 0, 11) == first)""",
     "types": """def take(): print([receive(requests, kind, flags) for kind, flags in [(2, 0), (-5, 0), (3, 0o20000), (0, 0)]])
 child = fork(take)
 for kind in [2, 9, 4, 7]: os.utime("."), send(requests, b"%d" % kind, kind)

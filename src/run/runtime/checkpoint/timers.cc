@@ -1,6 +1,7 @@
 #include "run/runtime/checkpoint/timers.h"
 
 #include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/late_timers.h"
 #include "run/runtime/kernel/pointers.h"
 
 namespace ahead::run {
@@ -65,6 +66,7 @@ void SavedTimers::restore() {
       sys(SYS_timer_settime, id, 0, &created_[id], 0);
     }
   }
+  start_due_timers();
 }
 
 bool SavedTimers::may_have_rung() const {
@@ -100,10 +102,10 @@ bool timer_signals_could_pile_up() {
   return false;
 }
 
-long sys_set_timer(const SyscallArgs& call) {
+long set_interval_timer(int which, const itimerval* setting, itimerval* before) {
   program().has_interval_timers = true;
   process().raised |= kTimerSignals;
-  return sys(call.number, call.arguments[0], call.arguments[1], call.arguments[2]);
+  return sys(SYS_setitimer, which, setting, before);
 }
 
 long sys_timer_create(clockid_t clock, const sigevent* given, int* id) {
@@ -133,6 +135,7 @@ long sys_timer_create(clockid_t clock, const sigevent* given, int* id) {
 
 long sys_timer_delete(int id) {
   AHEAD_PASS(sys(SYS_timer_delete, id));
+  if (LateTimer* late = find_late_timer(id)) late->after = 0;
   if (static_cast<size_t>(id) < program().timer_count) program().timers[id].deleted = true;
   return 0;
 }

@@ -26,8 +26,7 @@ class SavedTimers {
 // back an ordinary one, and real-time signals do not merge, so the timer could then add another.
 bool timer_signals_could_pile_up();
 
-// alarm and setitimer.
-long sys_set_timer(const SyscallArgs& call);
+long set_interval_timer(int which, const itimerval* setting, itimerval* before);
 long sys_timer_create(clockid_t clock, const sigevent* event, int* id);
 
 long sys_timer_delete(int id);

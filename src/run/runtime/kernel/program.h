@@ -39,6 +39,16 @@ struct Timer {
   bool deleted;
 };
 
+// See late_timers.h.
+struct LateTimer {
+  static constexpr int kAlarm = -1;
+
+  Position after;  // 0 once it has started
+  pid_t owner;
+  int id;
+  itimerspec setting;
+};
+
 // One of the job's pipes in an epoll set. See syscalls/epoll.h.
 struct Interest {
   uint32_t set;
@@ -118,6 +128,7 @@ struct SpawnInheritedState : ExecPersistentState {
   CloneObstacle unclonable;        // it has something that a clone would not get right
   bool has_system_v_memory;        // which is in no table, and is never protected
   ElidedSection section;           // see syscalls/semaphores.h
+  LastHearer last_hearer;          // see syscalls/messages.h
   bool leaves_at_exec;             // see kInsideJobCall
   MappingTable* mappings;          // null until it has one: see mm/table.h
   MappingTable* parents_mappings;  // in a vfork child
@@ -201,6 +212,7 @@ struct Program : SpawnInheritedState {
   } freezing;
   siginfo_t* held_signals;  // null until there is one: see kernel/shared_signals.h
   size_t held_signal_count;
+  LateTimer late_timers[3];
 
   // The rest is large, and touched sparsely.
   Path cwd_path;         // in the share; a hint until it is checked

@@ -2,6 +2,7 @@
 #include <asm/ioctls.h>
 
 #include "run/runtime/kernel/job_control.h"
+#include "run/runtime/kernel/late_timers.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
@@ -74,7 +75,7 @@ void attend_now() {
   restore_foreground();
   for (pid_t sender = 0;;) {
     const long signal = retry_on_restart([&] { return take_next(sender); });
-    if (signal <= 0) return;
+    if (signal <= 0) return start_due_timers();
     // A thread is in a call that the world can see, and nothing held may come after that.
     if (program().calls_outside > 0)
       retry_on_restart([] { return wait_until_committed("a signal"); });

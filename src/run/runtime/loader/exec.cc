@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "run/runtime/kernel/late_timers.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
@@ -201,6 +202,7 @@ long sys_execveat(int base, const char* path, const char* const* given,
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   AHEAD_PASS(await_saving_before_exit());  // since it closes descriptors too
+  AHEAD_PASS(await_late_timers());
   Launch launch;
   if (!path) return -EFAULT;
   launch.name.assign(path);

@@ -95,6 +95,22 @@ long add_seals(const SyscallArgs& call) {
   return retry_on_restart([&] { return pass(call, "f", "fcntl"); });
 }
 
+// Whether it gives a terminal the modes or the size that it has, as readline does at each start.
+bool changes_nothing(int fd, unsigned request, long argument) {
+  const bool sets_modes = request == TCSETS || request == TCSETSW;
+  if (!sets_modes && request != TIOCSWINSZ) return false;
+  // The kernel stops a process in the background that tries.
+  if (pid_t foreground = 0; sets_modes && sys(SYS_ioctl, fd, TIOCGPGRP, &foreground) == 0 &&
+                            foreground != sys(SYS_getpgid, 0))
+    return false;
+  constexpr size_t kModesBytes = 36, kSizeBytes = 8;  // the kernel's termios and winsize
+  char now[kModesBytes], wanted[kModesBytes];
+  const size_t size = sets_modes ? kModesBytes : kSizeBytes;
+  return take_bytes(wanted, reinterpret_cast<const void*>(argument), size) == 0 &&
+         sys(SYS_ioctl, fd, sets_modes ? TCGETS : TIOCGWINSZ, now) == 0 &&
+         memcmp(now, wanted, size) == 0;
+}
+
 bool only_asks(unsigned request) {
   constexpr unsigned kTcgets2 = 0x802c542a;
   for (const unsigned asking : {TCGETS, TIOCGWINSZ, TIOCOUTQ, FIONREAD}) {
@@ -306,6 +322,7 @@ long FileOps::control(int fd, unsigned request, long argument) const {
   // A sender asks this until it is 0, to learn that everything has been taken.
   if (request == TIOCOUTQ) AHEAD_PASS(await_shown_output());
   if (only_asks(request)) return call_now(call);
+  if (!is_committed() && changes_nothing(fd, request, argument)) return 0;
   // A terminal's new modes must not apply to earlier output.
   AHEAD_PASS(wait_until_committed("ioctl"));
   if (const long waited = await_backlog(fd); waited != -EAGAIN) AHEAD_PASS(waited);

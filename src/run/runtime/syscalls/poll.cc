@@ -1,6 +1,5 @@
 #include "run/runtime/syscalls/poll.h"
 
-#include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/shared_signals.h"
@@ -285,20 +284,6 @@ long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeva
   const long result = sys_pselect6(count, in, out, urgent, &left, nullptr);
   if (writable(timeout)) *timeout = {left.tv_sec, left.tv_nsec / 1000};
   return result;
-}
-
-long sys_set_alarm(const SyscallArgs& call) {
-  const bool may_start =
-      call.number == SYS_alarm ? call.arguments[0] != 0 : call.arguments[0] == ITIMER_REAL;
-  if (may_start) AHEAD_PASS(await_timed_question());
-  return sys_set_timer(call);
-}
-
-long sys_timer_settime(int timer, int flags, const itimerspec* setting, itimerspec* before) {
-  if ((setting && !readable(setting)) || (before && !writable(before))) return -EFAULT;
-  if (setting && (setting->it_value.tv_sec || setting->it_value.tv_nsec))
-    AHEAD_PASS(await_timed_question());
-  return sys(SYS_timer_settime, timer, flags, setting, before);
 }
 
 // These are trapped only so that freezing a thread does not cut its sleep short.

@@ -32,8 +32,6 @@ long sys_ppoll(pollfd* fds, size_t count, timespec* timeout, const uint64_t* mas
 long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeval* timeout);
 long sys_pselect6(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timespec* timeout,
                   const uint64_t** mask);
-long sys_set_alarm(const SyscallArgs& call);
-long sys_timer_settime(int timer, int flags, const itimerspec* setting, itimerspec* before);
 long sys_nanosleep(const timespec* time, timespec* left);
 long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left);
 

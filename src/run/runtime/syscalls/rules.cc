@@ -28,6 +28,7 @@
 #include "run/runtime/syscalls/sockets.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/syscalls/table.h"
+#include "run/runtime/syscalls/timer_settings.h"
 #include "run/runtime/syscalls/transfers.h"
 
 #include "run/runtime/syscalls/own_sockets.h"
@@ -182,7 +183,7 @@ constexpr Rule kRules[] = {
     REFUSED(rseq), OWN(undoable, pidfd_open), OWN(undoable, pidfd_send_signal), REFUSED(seccomp), REFUSED(unshare), REFUSED(setns),
     REFUSED(chroot), REFUSED(pivot_root), REFUSED(landlock_create_ruleset), REFUSED(futex_waitv),
     REFUSED(futex_wake), REFUSED(futex_wait), REFUSED(futex_requeue),
-    OWN(undoable, semop), BY(undoable, semtimedop, sys_semop), OWN(waits, semctl), OWN(undoable, msgsnd), OWN(undoable, msgrcv),
+    OWN(undoable, semop), BY(undoable, semtimedop, sys_semop), OWN(waits, semctl), OWN(waits, msgctl), OWN(undoable, msgsnd), OWN(undoable, msgrcv),
     BY(undoable, msgget, sys_get_ipc_object), BY(undoable, semget, sys_get_ipc_object), BY(undoable, shmget, sys_get_ipc_object),
     BY(waits, mq_notify, claim_for_real_process),
 
@@ -202,9 +203,9 @@ constexpr Rule kRules[] = {
     OWN(undoable, kill), OWN(waits, tgkill), OWN(waits, tkill), WAITS(rt_sigqueueinfo, "i"),
     WAITS(rt_tgsigqueueinfo, "ii"), OWN(harmless, nanosleep), OWN(harmless, clock_nanosleep),
     STORES(time), STORES(gettimeofday), OWN(harmless, clock_gettime), OWN(harmless, clock_getres),
-    STORES(getitimer), BY(harmless, alarm, sys_set_alarm), BY(harmless, setitimer, sys_set_alarm),
+    OWN(harmless, getitimer), OWN(harmless, alarm), OWN(harmless, setitimer),
     OWN(harmless, timer_create), OWN(harmless, timer_delete), OWN(harmless, timer_settime),
-    STORES(timer_gettime), UNTRAPPED(timer_getoverrun),
+    OWN(harmless, timer_gettime), UNTRAPPED(timer_getoverrun),
 };
 // clang-format on
 

@@ -3,6 +3,7 @@
 #include <sys/sem.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/messages.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/local.h"
 
@@ -15,9 +16,8 @@ constexpr char kReason[] = "a semaphore";
 // For a call of the kernel's, which then goes on as an outsider's would.
 constexpr Time kPatienceWithSection = 250 * kMillisecond;
 
-long ask(const SystemVObject& set, int number, int command) {
-  return sys(SYS_semctl, set.id, number, command, 0);
-}
+// Only a set of one semaphore is elided.
+long ask(const SystemVObject& set, int command) { return sys(SYS_semctl, set.id, 0, command, 0); }
 
 bool acts_only_by_calls() {
   const Program& mine = program();
@@ -27,8 +27,8 @@ bool acts_only_by_calls() {
 
 bool is_untouched(const SystemVStep& lock) {
   const SystemVObject& set = *lock.object;
-  return set.real_calls == lock.real_calls && ask(set, lock.number, GETVAL) == 1 &&
-         ask(set, lock.number, GETPID) == lock.last_pid;
+  return set.real_calls == lock.real_calls && ask(set, GETVAL) == 1 &&
+         ask(set, GETPID) == lock.last_pid;
 }
 
 // Each section of a set has come after the one before, so the last stands for all.
@@ -53,16 +53,15 @@ void end_section(SystemVStep& lock) REQUIRES_JOB_LOCK {
 }
 
 // Whether the kernel would let this step pass at once, and wake nobody.
-bool is_free(SystemVObject& set, int number) REQUIRES_JOB_LOCK {
+bool is_free(SystemVObject& set) REQUIRES_JOB_LOCK {
   semid_ds status;
-  if (sys(SYS_semctl, set.id, 0, IPC_STAT, &status) < 0 || ask(set, number, GETVAL) != 1)
-    return false;
-  set.is_left_to_kernel = !may_use_fully(status.sem_perm) ||
-                          is_outsider(static_cast<pid_t>(ask(set, number, GETPID)), set);
-  return !set.is_left_to_kernel && ask(set, number, GETZCNT) == 0;
+  if (sys(SYS_semctl, set.id, 0, IPC_STAT, &status) < 0 || ask(set, GETVAL) != 1) return false;
+  set.is_left_to_kernel = status.sem_nsems != 1 || !may_use_fully(status.sem_perm) ||
+                          is_outsider(static_cast<pid_t>(ask(set, GETPID)), set);
+  return !set.is_left_to_kernel && ask(set, GETZCNT) == 0;
 }
 
-long elide_lock(int id, uint16_t number) {
+long elide_lock(int id) {
   if (const JobLock lock; !job().system_v.find(Kind::semaphores, id)) return kUseMount;
   if (program().undoes_semaphores || !acts_only_by_calls()) return kUseMount;
   AHEAD_PASS(leave_section());
@@ -71,16 +70,15 @@ long elide_lock(int id, uint16_t number) {
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     SystemVObject* set = job().system_v.find(Kind::semaphores, id);
     if (!set) return kUseMount;
-    const auto last_pid = static_cast<pid_t>(ask(*set, number, GETPID));
-    if (!is_free(*set, number)) return kUseMount;
+    const auto last_pid = static_cast<pid_t>(ask(*set, GETPID));
+    if (!is_free(*set)) return kUseMount;
     SystemVStep* last = last_section_of(*set);
-    if (last && last->is_open())
-      return last->number == number ? need_event_or_pause(set->changes) : kUseMount;
+    if (last && last->is_open()) return need_event_or_pause(set->changes);
     if (last && last->needs_kernel && last->description->released.at() > job().journal.released)
       return need_progress(kReason);
     if (last && !last->description->released.observe(actor())) return need_checkpoint();
     SystemVStep& lock = job().system_v.begin_step(actor(), *set, 0);
-    lock.number = number, lock.last_pid = last_pid, lock.real_calls = set->real_calls;
+    lock.last_pid = last_pid, lock.real_calls = set->real_calls;
     section = lock.description->opened_at;
     return 0;
   }));
@@ -89,11 +87,12 @@ long elide_lock(int id, uint16_t number) {
   return 0;
 }
 
-long elide_unlock(int id, uint16_t number) {
+long elide_unlock(int id) {
   if (!program().section.is_holder) return kUseMount;
+  AHEAD_PASS(settle_request());
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     SystemVStep& lock = *job().system_v.find_step(program().section.id);
-    if (lock.object->id != id || lock.number != number) return kUseMount;
+    if (lock.object->id != id) return kUseMount;
     return end_section(lock), 0;
   }));
   program().section = {};
@@ -101,6 +100,7 @@ long elide_unlock(int id, uint16_t number) {
 }
 
 long take_from_kernel() {
+  settle_request();
   AHEAD_PASS(wait_until_committed(kReason));
   SystemVStep* lock;
   long taken = -EAGAIN;
@@ -109,10 +109,9 @@ long take_from_kernel() {
     const JobLock locked;
     lock = job().system_v.find_step(program().section.id);
     lock->object->is_left_to_kernel = true;
-    step.sem_num = lock->number;
     if (is_untouched(*lock)) taken = sys(SYS_semop, lock->object->id, &step, 1);
   }
-  const auto is_removed = [&] { return ask(*lock->object, lock->number, GETVAL) == -EINVAL; };
+  const auto is_removed = [&] { return ask(*lock->object, GETVAL) == -EINVAL; };
   if (taken < 0 && program().section.has_talked && !is_removed())
     die("another program has used a System V semaphore while the job had it locked; run the job "
         "with `ahead run --wait`");
@@ -120,7 +119,9 @@ long take_from_kernel() {
   if (taken < 0) taken = call_outside(syscall_args(SYS_semop, lock->object->id, &step, 1));
   if (taken == -EINTR || taken == kRestart) return kRestart;
   program().undoes_semaphores |= taken == 0;
+  send_request_by_kernel(program().section.request);
   const JobLock locked;
+  note_real_use(*lock->object, 0);
   return end_section(*lock), 0;
 }
 
@@ -144,11 +145,31 @@ long pass_after_sections(const SyscallArgs& call) {
   const long result = call_outside(call);
   const int command = static_cast<int>(call.arguments[2]);
   const bool names_caller = call.number != SYS_semctl || command == SETVAL || command == SETALL;
-  if (const JobLock lock; set && names_caller && result >= 0) set->last_caller = program().real_pid;
+  if (const JobLock lock; set && names_caller && result >= 0)
+    set->last_caller = program().real_pid, note_real_use(*set, 0);
   return result;
 }
 
 }  // namespace
+
+void note_real_use(SystemVObject& object, int which) {
+  object.really_used_at[which] = read_clock(CLOCK_REALTIME);
+  object.uses[which] = {};
+}
+
+void show_last_use(Kind kind, int id, int which, pid_t& pid, time_t& time) {
+  const JobLock lock;
+  SystemVObject* object = job().system_v.find_any(kind, id);
+  const bool is_theirs = !object || is_outsider(pid, *object);
+  pid = job().processes.known_pid(pid);
+  if (!object) return;
+  for (const SystemVStep& step : job().system_v.steps) {
+    if (step.object == object && step.description->moved.at() <= job().journal.confirmed)
+      step.note_use();
+  }
+  const SystemVObject::Use& use = object->uses[which];
+  if (use.pid && !(is_theirs && time >= use.at / kSecond)) pid = use.pid, time = use.at / kSecond;
+}
 
 bool may_use_fully(const ipc_perm& rights) {
   return rights.uid == sys(SYS_geteuid) && (rights.mode & 0600) == 0600;
@@ -198,7 +219,7 @@ long join_section_of(const SystemVStep& offer, ElidedSection& joined) {
   if ((ours && theirs && ours != theirs) || !acts_only_by_calls()) return kUseMount;
   const bool are_both_in = ours && theirs && mine.has_talked && offer.sender_has_talked;
   if (!are_both_in && !is_untouched(ours ? *ours : *theirs)) return kUseMount;
-  joined = {.id = ours ? mine.id : offer.section, .is_holder = mine.is_holder, .has_talked = true};
+  joined = {ours ? mine.id : offer.section, mine.is_holder, true, mine.request};
   return 0;
 }
 
@@ -208,9 +229,10 @@ long sys_semop(const SyscallArgs& call) {
                         static_cast<unsigned>(call.arguments[2]));
   const bool is_timed = call.number == SYS_semtimedop && call.arguments[3];
   if (sembuf step; steps.size() == 1 && !is_timed &&
-                   take_bytes(&step, steps.data(), sizeof step) == 0 && step.sem_flg == SEM_UNDO) {
-    const long elided = step.sem_op == -1  ? elide_lock(id, step.sem_num)
-                        : step.sem_op == 1 ? elide_unlock(id, step.sem_num)
+                   take_bytes(&step, steps.data(), sizeof step) == 0 && step.sem_flg == SEM_UNDO &&
+                   step.sem_num == 0) {
+    const long elided = step.sem_op == -1  ? elide_lock(id)
+                        : step.sem_op == 1 ? elide_unlock(id)
                                            : kUseMount;
     if (elided != kUseMount) return elided;
   }
@@ -223,6 +245,20 @@ long sys_semop(const SyscallArgs& call) {
   return 0;
 }
 
-long sys_semctl(const SyscallArgs& call) { return pass_after_sections(call); }
+long sys_semctl(const SyscallArgs& call) {
+  const long result = pass_after_sections(call);
+  const int command = static_cast<int>(call.arguments[2]);
+  const bool tells_status = command == IPC_STAT || command == SEM_STAT || command == SEM_STAT_ANY;
+  if (result < 0 || (command != GETPID && !tells_status)) return result;
+  const auto id =
+      static_cast<int>(command == GETPID || command == IPC_STAT ? call.arguments[0] : result);
+  semid_ds status{};
+  sys(SYS_semctl, id, 0, IPC_STAT, &status);
+  auto pid = static_cast<pid_t>(command == GETPID ? result : sys(SYS_semctl, id, 0, GETPID, 0));
+  show_last_use(Kind::semaphores, id, 0, pid, status.sem_otime);
+  if (command == GETPID) return pid;
+  return give(&reinterpret_cast<semid_ds*>(call.arguments[3])->sem_otime, status.sem_otime)
+             ?: result;
+}
 
 }  // namespace ahead::run

@@ -38,6 +38,9 @@ bool is_section_wanted_in_kernel() REQUIRES_JOB_LOCK;
 // not.
 long join_section_of(const SystemVStep& offer, ElidedSection& joined) REQUIRES_JOB_LOCK;
 
+// `which` is an index of SystemVObject::uses. The second corrects what the kernel has told of one.
+void note_real_use(SystemVObject& object, int which) REQUIRES_JOB_LOCK;
+void show_last_use(SystemVObject::Kind kind, int id, int which, pid_t& pid, time_t& time);
 bool may_use_fully(const ipc_perm& rights);
 // For the pid that the kernel names as an object's last user.
 bool is_outsider(pid_t real_pid, const SystemVObject& object) REQUIRES_JOB_LOCK;

@@ -248,9 +248,7 @@ long await_question(int fd) {
              : 0;
 }
 
-long await_timed_question() {
-  return last_unshown_output() && is_fed_by_outsiders(STDIN_FILENO) ? await_shown_output() : 0;
-}
+bool may_time_question() { return last_unshown_output() && is_fed_by_outsiders(STDIN_FILENO); }
 
 long stream_offset(int fd, const Descriptor& stream) {
   const long offset = sys(SYS_lseek, fd, 0, SEEK_CUR);

@@ -43,8 +43,9 @@ long await_shown_output();
 // Before a call with which a program may start to time its standard input. bash's `read -t` asks
 // for its status, and then reads the clock without a call.
 long await_question(int fd);
-// Before a timer starts. The question may be a parent's, as in `echo Keep it; timeout 3 head -1`.
-long await_timed_question();
+// For a timer that starts now. The question may be a parent's, as in `echo Keep it; timeout 3 head
+// -1`.
+bool may_time_question();
 
 // Before a poll for room in an inherited stream. The kernel does not count held output, and a
 // program that is told that there is room counts on its next write not blocking.
