@@ -7,6 +7,7 @@
 All other options go to `ahead-lab load`, which checks every answer.
 """
 import argparse
+import contextlib
 import json
 import os
 import re
@@ -14,6 +15,7 @@ import subprocess
 import tempfile
 import threading
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 SECONDS_BEFORE_FAULT = 8
@@ -34,6 +36,24 @@ def nanoseconds_by_thread(lab: Path) -> Counter[tuple[str, str]]:
     return spent
 
 
+def describe_threads(nanoseconds: Counter[tuple[str, str]], scale: float) -> str:
+    spent: Counter[str] = Counter()
+    for (_, name), some in nanoseconds.items():
+        spent[name] += some
+    return f"all {spent.total() * scale:.2f}; " + ", ".join(f"{name} {some * scale:.3f}" for name, some in spent.most_common(12))
+
+
+@contextlib.contextmanager
+def new_lab(program: Path) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory() as folder:
+        lab = Path(folder) / "lab"
+        subprocess.run([program, "up", lab, f"--owner={os.getpid()}"], check=True, stdout=subprocess.DEVNULL)
+        try:
+            yield lab
+        finally:
+            subprocess.run([program, "down", lab], check=True)
+
+
 def measure(program: Path, lab: Path, options: argparse.Namespace, flags: list[str]) -> None:
     load = subprocess.Popen([options.load or program, "load", lab, "--every=250ms", *flags], stdout=subprocess.PIPE, text=True)
     assert load.stdout and load.stdout.readline(), "the load did not start"
@@ -50,11 +70,7 @@ def measure(program: Path, lab: Path, options: argparse.Namespace, flags: list[s
         print(f"{options.fault}: stall {whole['stall_s']} s, backlog for {behind} s")
         return
     scale = whole["operations_of_full_build"] / whole["confirmed"] / 1e9
-    spent: Counter[str] = Counter()
-    for (_, name), nanoseconds in (nanoseconds_by_thread(lab) - before).items():
-        spent[name] += nanoseconds
-    threads = ", ".join(f"{name} {nanoseconds * scale:.3f}" for name, nanoseconds in spent.most_common(12))
-    print(f"seconds for a build: all {spent.total() * scale:.2f}; {threads}")
+    print(f"seconds for a build: {describe_threads(nanoseconds_by_thread(lab) - before, scale)}")
 
 
 def main() -> None:
@@ -64,13 +80,8 @@ def main() -> None:
     parser.add_argument("--fault", choices=["kill", "pause"], help="what happens to the sequencer")
     options, flags = parser.parse_known_args()
     program = options.bin / "ahead-lab"
-    with tempfile.TemporaryDirectory() as folder:
-        lab = Path(folder) / "lab"
-        subprocess.run([program, "up", lab, f"--owner={os.getpid()}"], check=True, stdout=subprocess.DEVNULL)
-        try:
-            measure(program, lab, options, flags)
-        finally:
-            subprocess.run([program, "down", lab], check=True)
+    with new_lab(program) as lab:
+        measure(program, lab, options, flags)
 
 
 if __name__ == "__main__":
