@@ -383,7 +383,7 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
                  given = Clock::now()](ConnectionHandler& handler) mutable {
       note_stage(Stage::answer, given);
       // A Hello has no ticket. Recalls and warnings come its way too, long after it.
-      if (ticket) note_stage(Stage::whole, arrived);
+      if (ticket.use_count() > 0) note_stage(Stage::whole, arrived);
       handler.deliver(std::move(answer));
     });
   };
