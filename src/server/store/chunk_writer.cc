@@ -22,8 +22,8 @@ bool outweighs(size_t chain_bytes, const PatchRow& patch) {
 
 void ChunkWriter::put_whole(const Hash& hash, std::string_view bytes, const Packs::InLog& in_log) {
   bytes = without_trailing_zeros(bytes);  // or it would pass for a place
-  if (database_.uses_packs) places_[chunk_key(hash)] = database_.packs.put(hash, bytes, in_log);
-  rows_[chunk_key(hash)] = bytes;
+  rows_[{Table::chunks, hash}] = {
+      bytes, database_.uses_packs ? database_.packs.put(hash, bytes, in_log) : ""};
   unshared_.erase(hash);
   if (spared_) spared_->insert(hash);
 }
@@ -66,7 +66,7 @@ Status ChunkWriter::put_patch(const Hash& hash, std::string_view value, bool is_
   if (chain->patches.size() >= depth_limit(hash) || outweighs(chain_bytes, *patch)) {
     return merge(hash, *patch, value.size(), *chain);
   }
-  rows_[patch_key(hash)] = value;
+  rows_[{Table::patches, hash}] = {value};
   return {};
 }
 
@@ -90,7 +90,7 @@ Status ChunkWriter::merge(const Hash& hash, const PatchRow& patch, size_t patch_
 
   const size_t most_bytes = is_overwritten ? bytes->size() / 2 : bytes->size();
   if (auto merged = make_patch(*bytes, base, *base_bytes, most_bytes)) {
-    rows_[patch_key(hash)] = made_.emplace_back(std::move(*merged));
+    rows_[{Table::patches, hash}] = {made_.emplace_back(std::move(*merged))};
   } else {
     put_whole(hash, made_.emplace_back(std::move(*bytes)));
   }
@@ -102,24 +102,24 @@ Status ChunkWriter::merge(const Hash& hash, const PatchRow& patch, size_t patch_
 
 // An unshared patch was absent when it came. If that was in this write, it needs no tombstone.
 void ChunkWriter::erase_patch(const Hash& hash) {
-  const auto [row, added] = rows_.try_emplace(patch_key(hash));
+  const auto [row, added] = rows_.try_emplace({Table::patches, hash});
   if (!added) rows_.erase(row);
 }
 
-Result<std::string> ChunkWriter::read(std::string_view key) const {
-  const auto row = rows_.find(absl::string_view(key.data(), key.size()));
-  if (row == rows_.end()) return database_.read_content(key);
-  if (!row->second) return Error{ENOENT};
-  return std::string(*row->second);
+Result<std::string> ChunkWriter::read(const RowKey& key) const {
+  const auto row = rows_.find(key);
+  if (row == rows_.end()) return database_.read_content(key.bytes());
+  if (!row->second.value) return Error{ENOENT};
+  return std::string(*row->second.value);
 }
 
 // It looks for the patch first, so that it need not read a live chain's large bottom.
 Result<ChunkWriter::Chain> ChunkWriter::chain_of(Hash hash, bool is_live) const {
   Chain chain;
   while (!hash.empty()) {
-    const Result<std::string> value = read(patch_key(hash));
+    const Result<std::string> value = read({Table::patches, hash});
     if (is_live && !value && value.error().code == ENOENT) break;
-    const Result<std::string> whole = read(chunk_key(hash));
+    const Result<std::string> whole = read({Table::chunks, hash});
     if (whole) break;
     if (whole.error().code != ENOENT) return whole.error();
     AHEAD_TRY(value);
@@ -134,7 +134,9 @@ Result<ChunkWriter::Chain> ChunkWriter::chain_of(Hash hash, bool is_live) const 
 
 Result<std::string> ChunkWriter::bytes_of_live(const Hash& hash) {
   if (hash.empty()) return std::string();
-  auto chunk = assemble(hash, [this](std::string_view key) { return read(key); });
+  auto chunk = assemble(hash, [this](std::string_view key) {
+    return read({table_of(key), hash_of(key)});
+  });
   if (chunk) return std::move(chunk->bytes);
   if (auto mended = database_.mend(hash, chunk.error().message)) return std::move(*mended);
   return Error{EIO, "the store is damaged"};
@@ -147,12 +149,11 @@ void ChunkWriter::rely_on(const Chain& chain) {
 }
 
 void ChunkWriter::add_to(rocksdb::WriteBatch& batch) const {
-  for (const auto& [key, value] : rows_) {
-    if (value) {
-      const auto place = places_.find(key);
-      batch.Put(database_.chunks(), key, place == places_.end() ? *value : place->second);
+  for (const auto& [key, row] : rows_) {
+    if (row.value) {
+      batch.Put(database_.chunks(), key.bytes(), row.place.empty() ? *row.value : row.place);
     } else {
-      batch.Delete(database_.chunks(), key);
+      batch.Delete(database_.chunks(), key.bytes());
     }
   }
 }

@@ -65,7 +65,25 @@ class ChunkWriter {
     Hash bottom;                // whole, or empty
   };
 
-  Result<std::string> read(std::string_view key) const;
+  // As chunk_key() and patch_key() give them, without an allocation.
+  struct RowKey {
+    Table table{};
+    Hash hash;
+
+    std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
+    bool operator==(const RowKey&) const = default;
+    template <class State>
+    friend State AbslHashValue(State state, const RowKey& key) {
+      return State::combine(std::move(state), key.table, std::hash<Hash>()(key.hash));
+    }
+  };
+  static_assert(sizeof(RowKey) == 1 + sizeof(Hash));
+  struct Pending {
+    std::optional<std::string_view> value;  // empty: erase it
+    std::string place;  // if any, it is written instead. The patches that follow need the bytes
+  };
+
+  Result<std::string> read(const RowKey& key) const;
   // ENOENT if it is too long, or, unless it `is_live`, incomplete. EIO if a row cannot be read.
   Result<Chain> chain_of(Hash hash, bool is_live) const;
   Result<std::string> bytes_of_live(const Hash& hash);
@@ -76,10 +94,8 @@ class ChunkWriter {
   Database& database_;
   HashSet& unshared_;
   HashSet* const spared_;
-  absl::flat_hash_map<std::string, std::optional<std::string_view>> rows_;  // empty: erase it
+  absl::flat_hash_map<RowKey, Pending> rows_;
   std::deque<std::string> made_;  // the values that it has made itself
-  // Written in place of those of `rows_`, which keeps the bytes for the patches that follow.
-  absl::flat_hash_map<std::string, std::string> places_;
 };
 
 }  // namespace ahead::server

@@ -45,7 +45,7 @@ void CompactionBudget::configure(rocksdb::DBOptions& options) const {
   options.sst_file_manager = tables_;
 }
 
-// The smallest compactions are four flushes with all of the next level, and one table with the ten
+// The smallest compactions are a few flushes with all of the next level, and one table with the ten
 // or so that lie below it.
 void CompactionBudget::configure(rocksdb::ColumnFamilyOptions& options) const {
   const uint64_t reserve = std::max(DiskRoom::at(folder_).reserve, 64 * kMiB);

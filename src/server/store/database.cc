@@ -34,6 +34,9 @@ rocksdb::ColumnFamilyOptions row_options(std::shared_ptr<rocksdb::Cache> cache) 
   options.compression = rocksdb::kNoCompression;  // an audit can then search the disk for a name
   options.level_compaction_dynamic_level_bytes = true;
   options.max_write_buffer_number = 4;
+  // Most flushes are small, and each compaction of them rewrites all of the next level. Large ones
+  // are compacted sooner, by their size.
+  options.level0_file_num_compaction_trigger = 8;
   options.memtable_factory = hashed_memtables();
   return options;
 }

@@ -20,6 +20,12 @@ constexpr size_t kBuckets = 256 * 1024;  // about as many as a full buffer has k
 constexpr size_t kKeysPerSort = 4096;
 constexpr size_t kMostKeysInRun = 64 * 1024;  // scans wait for a merge
 
+// Users choose names, so it must be seeded. Abseil leaves a std::string_view to std::hash, which is
+// not.
+uint64_t hash_of_key(std::string_view key) {
+  return absl::HashOf(absl::string_view(key.data(), key.size()));
+}
+
 // What RocksDB calls an internal key. The tag is a sequence number and a type, and of one key's
 // versions the highest comes first.
 struct VersionedKey {
@@ -128,7 +134,7 @@ class HashedMemTable final : public rocksdb::MemTableRep {
 
   // The key's first version, or null.
   Node* find(std::string_view key) const {
-    return last_added_.load(std::memory_order_acquire) ? find(key, absl::HashOf(key)) : nullptr;
+    return last_added_.load(std::memory_order_acquire) ? find(key, hash_of_key(key)) : nullptr;
   }
   // Every key that had been added when this call began is in exactly one of them.
   std::shared_ptr<const Runs> runs(size_t most_merged = kKeysPerSort);
@@ -163,7 +169,7 @@ class HashedMemTable final : public rocksdb::MemTableRep {
 void HashedMemTable::Insert(rocksdb::KeyHandle handle) {
   Node& node = *static_cast<Node*>(handle);
   const VersionedKey added = node.versioned();
-  const uint64_t hash = absl::HashOf(added.key);
+  const uint64_t hash = hash_of_key(added.key);
   if (!buckets_) buckets_ = std::make_unique<Bucket[]>(kBuckets);
   Bucket& bucket = buckets_[hash % kBuckets];
   const uint64_t before = bucket.load(std::memory_order_relaxed);

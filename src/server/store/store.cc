@@ -21,9 +21,9 @@ constexpr char kFlushedFile[] = "/flushed";
 // Only a row's last value counts, so the further the store is behind, the less a row costs.
 void add_last_values(std::span<const Row> rows, const Database& database,
                      rocksdb::WriteBatch& batch) {
-  absl::flat_hash_set<std::string_view> added(rows.size());
+  absl::flat_hash_set<absl::string_view> added(rows.size());
   for (auto row = rows.rbegin(); row != rows.rend(); ++row) {
-    if (!added.insert(row->key).second) continue;
+    if (!added.emplace(row->key.data(), row->key.size()).second) continue;
     auto* const family = database.family_of(row->key);
     if (row->value) {
       batch.Put(family, row->key, *row->value);
