@@ -24,6 +24,16 @@ uint64_t count_mappers() {
   return job().processes.count() + job().checkpoint_count;
 }
 
+// Or for a moment. The supervisor's other threads cannot map memory during a collapse, which would
+// add 3 ms to a job of 10.
+void await_second_process() {
+  constexpr timespec kPause = to_span(kMillisecond);
+  for (int pauses = 0; pauses < 30; pauses++) {
+    if (const JobLock lock; job().processes.count() > 1) return;
+    ::nanosleep(&kPause, nullptr);
+  }
+}
+
 // See attach_to_job() in runtime/loader/start.cc. The file begins with the code.
 void copy_runtime_code() {
   auto* const copy = reinterpret_cast<char*>(kJobAddress + kRuntimeCodeOffset);
@@ -51,14 +61,15 @@ void HugePages::keep_up(uint64_t processes_started) {
   const bool is_first = std::exchange(heaps_seen_, heaps) == 0;
   if (has_spawned) processes_seen_ = processes_started;
   worker_.post([this, has_spawned, is_first] {
+    if (is_first) await_second_process();
     if (has_spawned && job().settings.patches_code && !job().has_runtime_code) copy_runtime_code();
-    keep_ahead_of_heaps();
+    keep_ahead_of_heaps(is_first ? 8 * kFewMappers : kFewMappers);
     if (has_spawned || is_first) cover_index();
     busy_ = false;
   });
 }
 
-void HugePages::keep_ahead_of_heaps() {
+void HugePages::keep_ahead_of_heaps(uint64_t few_mappers) {
   for (const Heap* heap : {&job().heap, &job().bulk}) {
     const uint64_t first = round_down(heap->start());
     for (uint64_t start = first; is_possible_ && start < first + kMostCollapsed;) {
@@ -67,7 +78,7 @@ void HugePages::keep_ahead_of_heaps() {
       const uint64_t lead = std::min(mappers * (heap == &job().bulk ? 128 * kKiB : 8 * kKiB) +
                                          (heap->end() - heap->start()) / 2,
                                      16 * kHugePage);
-      if (mappers > kFewMappers) start = std::max(start, round_up(heap->end()));
+      if (mappers > few_mappers) start = std::max(start, round_up(heap->end()));
       while (tried_.contains(kJobAddress + start)) start += kHugePage;
       const uint64_t end = std::min(start + kBytesAtOnce, round_up(heap->end() + lead));
       if (start >= end) break;

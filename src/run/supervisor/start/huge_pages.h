@@ -22,7 +22,7 @@ class HugePages {
   void keep_up(uint64_t processes_started);
 
  private:
-  void keep_ahead_of_heaps();
+  void keep_ahead_of_heaps(uint64_t few_mappers);
   void cover_index();
   void collapse(uintptr_t start, uintptr_t end);
 
