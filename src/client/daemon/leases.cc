@@ -186,6 +186,7 @@ Leases::Withheld Leases::withhold(Ino file) {
 }
 
 void Leases::judged(const Withheld& withheld, const Judgement* judgement) {
+  if (!withheld.empty()) last_verdict_ = boot_time();
   for (const auto& [id, facts] : withheld) volume(id).holder.judged(facts, judgement);
 }
 

@@ -105,6 +105,7 @@ class Leases {
 
   void wake_at(Time time);
   void tick();
+  void want_incomplete_folders();
   void make_room();
   bool is_asking() const;
   void take_wanted(Time now);
@@ -138,6 +139,7 @@ class Leases {
 
   absl::flat_hash_map<Ino, Ino> wanted_;       // folders, each with a file that was missed there
   Ino waited_for_{};                           // the latest of those for which a program has waited
+  Time last_verdict_ = 0;                      // on a change
   absl::flat_hash_map<Ino, Time> asked_at_;    // lately
   absl::flat_hash_map<Ino, uint32_t> misses_;  // how often a program has lately waited for each
   absl::flat_hash_map<Ino, Time> used_before_;  // each folder's last use before `emptied_at_`

@@ -11,6 +11,8 @@ namespace {
 // trip, and brings every lease back.
 constexpr Time kRenewFor = 10 * kSecond;
 constexpr Time kAskAgainAfter = kSecond, kPollEvery = 10 * kMillisecond;
+// A busy build has a verdict at least this often.
+constexpr Time kQuietAfterBuild = 250 * kMillisecond;
 // A listing up to the first size is fetched for a folder that is in use, and as much again for each
 // further time that it has kept a program waiting.
 constexpr uint64_t kMostNamesFetched = 5000;
@@ -71,6 +73,7 @@ void Leases::tick() {
   }
   if (slots_taken_ == kMaxLeasedInodes || folder_count() >= kMostFoldersHeld) make_room();
   follow_walk(now);
+  if (now - last_verdict_ > kQuietAfterBuild) want_incomplete_folders();
   if (!wanted_.empty()) take_wanted(now);
   if (!wanted_.empty() || walk_.milestone != Ino::none) wake_at(now + kPollEvery);
   for (const auto& [id, volume] : volumes_) {
@@ -79,6 +82,17 @@ void Leases::tick() {
       volume->holder.renew();  // its answer sets the timer
     } else {
       wake_at(volume->renewal_due());
+    }
+  }
+}
+
+// A build loses the leases on the files that it rewrites beside one that it removes. The `make` or
+// `git status` that follows would guess those, and so end with a round trip.
+void Leases::want_incomplete_folders() {
+  for (const auto& [id, volume] : volumes_) {
+    for (const Ino folder : volume->holder.take_incomplete()) {
+      if (wanted_.size() < kMaxLeasedFolders) wanted_.try_emplace(folder);
+      asked_at_.erase(folder);
     }
   }
 }

@@ -10,6 +10,8 @@ namespace ahead::client {
 namespace {
 
 constexpr size_t kMostFilesNamed = 1024, kMostFoldersInDetail = 16;
+// The servers send the versions of all of a folder's files, however few are lacking.
+constexpr size_t kMostFilesAskedAgain = 2000;
 
 }  // namespace
 
@@ -38,6 +40,7 @@ void LeaseHolder::forget_all() {
   driver_.extend(until_ = 0);
   for (const auto& [ino, held] : std::exchange(inodes_, {})) driver_.withdraw(ino);
   folders_.clear();
+  incomplete_.clear();
   newest_.clear();
 }
 
@@ -168,7 +171,10 @@ void LeaseHolder::install(const FolderVersions& versions, Time asked_at, uint64_
   const auto found = folders_.find(ino);
   if (found == folders_.end() || found->second.asked_at != asked_at) return;
   const Cover coming = found->second.coming;
-  if (coming == Cover::nothing || is_in_doubt(ino)) return;
+  if (coming == Cover::nothing) return;
+  if (is_in_doubt(ino) || std::ranges::any_of(versions.files, is_in_doubt, &InodeVersions::ino))
+    note_incomplete(ino, versions.files.size());
+  if (is_in_doubt(ino)) return;
   found->second.cover = std::max(found->second.cover, coming);
   hold(versions.folder, Ino::none);
   for (const InodeVersions& file : versions.files) {
@@ -329,9 +335,16 @@ void LeaseHolder::take_verdict(const Withheld& withheld, const Judgement& judgem
     if (inode.links == 1 && folder != folders_.end() && folder->second.cover == Cover::files) {
       hold(InodeVersions::of(inode), home);
     } else {
+      if (inode.links == 1 && held != inodes_.end())
+        note_incomplete(held->second.home, folders_.at(held->second.home).files.size());
       drop(inode.ino);
     }
   }
+}
+
+void LeaseHolder::note_incomplete(Ino folder, size_t files) {
+  if (files <= kMostFilesAskedAgain && incomplete_.size() < kMaxLeasedFolders)
+    incomplete_.insert(folder);
 }
 
 }  // namespace ahead::client

@@ -83,6 +83,8 @@ class LeaseHolder {
   bool is_withheld(Ino ino) const { return withheld_.contains(ino); }
   // Whether take() would pass over the folder just now.
   bool is_pending(Ino folder) const;
+  // The folders in which our own batches have cost us leases since the last call.
+  absl::flat_hash_set<Ino> take_incomplete() { return std::exchange(incomplete_, {}); }
 
  private:
   struct Folder {
@@ -114,6 +116,7 @@ class LeaseHolder {
   void hold(const InodeVersions& versions, Ino home);
   void drop(Ino ino);
   void take_verdict(const Withheld& withheld, const Judgement& judgement);
+  void note_incomplete(Ino folder, size_t files);
   void refresh(Ino ino);
   void refresh_files_of(Ino folder);
 
@@ -126,6 +129,7 @@ class LeaseHolder {
   size_t open_takes_ = 0, open_fetches_ = 0;
   absl::flat_hash_map<Ino, Folder> folders_;
   absl::flat_hash_map<Ino, Held> inodes_;
+  absl::flat_hash_set<Ino> incomplete_;
 
   // How many open batches withhold each.
   absl::flat_hash_map<Ino, uint32_t> withheld_, withheld_files_of_;

@@ -136,6 +136,15 @@ def test_a_job_that_reads_only_what_is_leased_makes_no_guess(lab):
     assert office.run("cat top/link").output == "new\n"
 
 
+def test_a_build_gets_back_the_leases_on_what_it_has_rewritten(lab):
+    """With no guess to ask for them, or the next `make` would end with a round trip. So each try reads another folder."""
+    office, folders = lab.client("office", "20ms"), range(300)
+    office.run(f"mkdir $(seq 0 {folders[-1]}); for folder in *; do echo old >$folder/kept; : >$folder/removed; done")
+    await_leases(office, "cat */kept */removed")
+    office.run(f"""{PYTHON} -Ic 'import os\nfor n in {folders}: os.truncate(f"{{n}}/kept", 1), os.unlink(f"{{n}}/removed")'""")
+    assert any(office.run(f"sleep 0.1; cat {folder}/kept").stats["guesses"] == 0 for folder in folders)
+
+
 SCRATCH_WORK = "for n in 1 2 3; do mkdir $TMPDIR/$n; cat top/link >$TMPDIR/$n/copy; cat $TMPDIR/$n/copy top/other; done"
 
 
