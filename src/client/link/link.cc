@@ -31,7 +31,8 @@ Link::Link(asio::io_context& io, Options options)
       timer_(io),
       replica_(io, {options_.tls, std::bind_front(&Link::addresses_for_reading, this), timing_,
                     std::bind_front(&Link::ask_sequencer, this), std::bind_front(&Link::tell, this),
-                    options_.on_changes, seen_, options_.dialer}),
+                    std::bind_front(&Link::is_sequencer_late, this), options_.on_changes, seen_,
+                    options_.dialer}),
       seen_(options_.seen_earlier[options_.volume]),
       last_contact_(Clock::now()) {
   // A link that has no Router, as in the lab's load, keeps track of promotions by itself.
@@ -145,6 +146,7 @@ void Link::stop(Error why) {
   may_knock_at_.reset();
   if (std::exchange(stopped_, true)) return;
   for (Line& line : lines_) close(line);
+  replica_.end();
   give_up(std::move(why));
   set_trouble(failure_.message);
 }
@@ -206,6 +208,7 @@ void Link::leave_site(bool for_good) {
   for (Line& line : lines_) {
     if (!line.closed) line.open ? show_writ(line) : close(line);
   }
+  replica_.end();
   for (Server& server : servers_) server = {server.address};
   hint_.clear();
   may_have_moved_ = true;
@@ -229,7 +232,7 @@ void Link::give_line_up(Line& line) {
   line.closed = true;
   if (current_ != &line) return;
   current_ = nullptr;
-  replica_.end();
+  replica_.suspend();
   session_.disconnected();
   tick_in(0s);
 }

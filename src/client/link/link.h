@@ -188,6 +188,7 @@ class Link {
   void tick_in(Clock::duration delay);
   void tick();
   void search(Clock::time_point now, Clock::duration lost_for);
+  bool is_sequencer_late() const;
   void add_members();
   bool is_time_to_ask_everybody(Clock::time_point now, Clock::duration lost_for) const;
   bool is_worth_waiting_for(const Line& line, Clock::time_point now) const;

@@ -44,6 +44,7 @@ void Link::consider_resting(bool is_asked) {
   for (Line& line : lines_) {
     if (!line.closed) close(line);
   }
+  replica_.end();
   set_trouble("");
 }
 
@@ -146,6 +147,14 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
     });
     if (!has_hope && now >= server.next_dial) dial_server(server);
   }
+}
+
+bool Link::is_sequencer_late() const {
+  if (!current_) return true;
+  const Clock::time_point now = Clock::now();
+  const Clock::time_point since =
+      std::min(session_.waiting() ? awaited_since_ : now, current_->silent_since.value_or(now));
+  return now - since > round_trip() + kLateAfter;
 }
 
 void Link::add_members() {

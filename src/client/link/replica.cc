@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kRestAfterFailure = 5s;
 constexpr auto kIdlePing = 2s;
+constexpr auto kLongestFailover = 2s;  // with its backlog
 // A crowd spreads its dials out, since a handshake costs a server a millisecond or two.
 constexpr auto kTimePerDial = 1ms;
 constexpr size_t kFoldersPerWatch = 64 * 1024;
@@ -16,17 +17,32 @@ constexpr size_t kFoldersPerWatch = 64 * 1024;
 }  // namespace
 
 void Replica::begin(const std::string& sequencer, Subscribe stream, uint32_t crowd) {
+  if (!streaming_ || crowd == 0 || std::ranges::count(options_.servers(), chosen_) == 0) end();
   sequencer_ = sequencer;
   failed_.erase(sequencer);
   crowd_ = crowd;
   if (crowd > 0) stream_ = stream;
   next_dial_ = Clock::now() + jitter();
+  kept_until_.reset();
+  if (streaming_) {
+    options_.tell_sequencer(Unsubscribe{});
+    if (awaited_since_) awaited_since_ = Clock::now();
+    if (chosen_ == sequencer) kept_until_ = Clock::now() + kLongestFailover + 2 * jitter();
+  }
+  check_in(0s);
+}
+
+void Replica::suspend() {
+  if (!streaming_ || chosen_ == sequencer_) return end();
+  failed_ = {std::exchange(sequencer_, {})};
+  kept_until_ = Clock::now() + kLongestFailover;
   check_in(0s);
 }
 
 void Replica::end() {
   if (!sequencer_.empty()) failed_ = {sequencer_};
   sequencer_.clear();
+  kept_until_.reset();
   stream_.reset();
   watched_ = {};
   streaming_ = false;
@@ -36,9 +52,9 @@ void Replica::end() {
 }
 
 bool Replica::takes(const Request& request) {
-  if (sequencer_.empty() || !any_server_answers(request.question)) return false;
-  if (stream_) return streaming_;
-  if (!request.bulk) return false;
+  if (!any_server_answers(request.question)) return false;
+  if (stream_) return streaming_ && open_;
+  if (sequencer_.empty() || !request.bulk) return false;
   // Not sooner, since some servers may then have yet to say that they are of another group.
   if (!connection_ && Clock::now() >= next_dial_) dial_one();
   return open_;
@@ -126,7 +142,8 @@ void Replica::receive(const std::string& bytes) {
   }
   // A server that hears no sequencer has no changes to tell.
   const auto* pong = std::get_if<Pong>(&*message);
-  if (!pong || pong->sequencer.empty()) hang_up();
+  if (!pong || (pong->sequencer.empty() && !kept_until_ && !options_.is_sequencer_late()))
+    hang_up();
 }
 
 void Replica::on_reply(Reply reply) {
@@ -156,6 +173,7 @@ void Replica::closed() {
   connection_.reset();
   open_ = hung_up_ = false;
   awaited_since_.reset();
+  kept_until_.reset();
   // Meanwhile the sequencer takes the fetches, and after a failover it has no room to spare.
   if (!std::exchange(is_ended_, false)) {
     failed_.insert(chosen_);
@@ -184,7 +202,7 @@ void Replica::expect_answer() {
 }
 
 void Replica::check_in(Clock::duration delay) {
-  timer_.expires_after(delay);
+  timer_.expires_at(std::min(Clock::now() + delay, kept_until_.value_or(Clock::time_point::max())));
   timer_.async_wait([this](std::error_code cancelled) {
     if (!cancelled) check();
   });
@@ -192,6 +210,13 @@ void Replica::check_in(Clock::duration delay) {
 
 void Replica::check() {
   const Clock::time_point now = Clock::now();
+  const bool is_overdue = kept_until_ && now >= *kept_until_;
+  if (sequencer_.empty() && (is_overdue || !streaming_)) return end();
+  if (is_overdue) {
+    kept_until_.reset();
+    is_ended_ = true;
+    return hang_up();
+  }
   if (!connection_) {
     if (stream_) {
       if (now >= next_dial_) {
@@ -205,7 +230,10 @@ void Replica::check() {
   if (!open_) return;
   const Clock::duration silence =
       now - std::max(connection_->last_heard(), awaited_since_.value_or(Clock::time_point()));
-  if (awaited_since_) return silence >= patience() ? hang_up() : check_in(patience() - silence);
+  if (awaited_since_ && silence < patience()) return check_in(patience() - silence);
+  if (awaited_since_ && streaming_ && silence < kLongestFailover && options_.is_sequencer_late())
+    return check_in(patience() / 4);
+  if (awaited_since_) return hang_up();
   if (!stream_) return;
   if (silence < kIdlePing) return check_in(kIdlePing - silence);
   send(Ping{});

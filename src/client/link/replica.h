@@ -3,6 +3,9 @@
 // so that reading spreads over all of them. If the sequencer is crowded it goes to a follower, and
 // takes every fetch and the change stream. Whatever that server refuses, or is slow with, goes back
 // to the first connection.
+//
+// A crowd's connections to followers outlast a failover, since their handshakes would cost the
+// servers more than the backlog does.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -28,6 +31,7 @@ class Replica {
     const Timing& timing;
     std::function<void(Request, Session::OnReply)> ask_sequencer;
     std::function<void(const ToServer&)> tell_sequencer;
+    std::function<bool()> is_sequencer_late;  // or lost: it would do no better than a slow follower
     std::function<void(Changes)> on_changes;
     LogPoints& seen;  // the link's
     Dialer dialer = dial;
@@ -38,7 +42,8 @@ class Replica {
 
   // A sequencer has welcomed the session; `crowd` is as in its Welcome.
   void begin(const std::string& sequencer, Subscribe stream, uint32_t crowd);
-  // That sequencer is lost.
+  // That sequencer is lost. A follower's connection is kept for a while, for the next begin().
+  void suspend();
   void end();
 
   // Whether to ask() this now. If only a connection is lacking, one is begun for next time.
@@ -94,6 +99,8 @@ class Replica {
   bool is_ended_ = false;   // the connection is closing by end(), and not for a fault of its server
   bool streaming_ = false;  // the changes come from here, and not from the sequencer
   Clock::time_point next_dial_;
+  // While there is no sequencer, or the chosen server has become it.
+  std::optional<Clock::time_point> kept_until_;
   std::optional<Clock::time_point> awaited_since_;
   std::map<uint64_t, Open> requests_;
   uint64_t last_request_ = 0;

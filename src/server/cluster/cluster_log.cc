@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/threads.h"
 #include "server/cluster/admission.h"
+#include "server/cluster/leadership_check.h"
 
 namespace ahead::server::cluster {
 
@@ -57,6 +58,12 @@ void ClusterLog::append(Epoch epoch, std::string entry) {
 void ClusterLog::confirm(Epoch epoch, std::function<void()> done) {
   std::lock_guard lock(mutex_);
   if (leader_ && leader_->epoch() == epoch) leader_->confirm(std::move(done));
+}
+
+std::optional<Clock::time_point> ClusterLog::take_end_of_earlier_terms(Epoch epoch) {
+  const std::lock_guard lock(mutex_);
+  if (!leader_ || leader_->epoch() != epoch) return std::nullopt;
+  return std::exchange(end_of_earlier_terms_, std::nullopt);
 }
 
 void ClusterLog::step_aside(Epoch epoch) {
@@ -192,23 +199,36 @@ Result<bool> ClusterLog::accept_store() {
   return true;
 }
 
+// Readers wait out a failover. Turned away, a whole crowd would dial again, and the handshakes
+// would come just when the servers have least time for them.
 void ClusterLog::ask_for_readers(std::stop_token stop) {
+  Clock::time_point waits_until = Clock::time_point::max();
   while (!stop.stop_requested()) {
     const auto readers = readers_.take_enlisted(stop);
     if (readers.empty()) continue;
     const Clock::time_point began = Clock::now();
-    const ServerId sequencer = context_.peers.view().self.sequencer;
-    const auto head = context_.peers.ask(sequencer, AskHead{}, context_.config.failure_timeout);
-    if (head) context_.peers.learn_head(*head);
+    const auto head = ask_for_head();
+    waits_until = head ? Clock::time_point::max()
+                       : std::min(waits_until, began + 4 * context_.config.failure_timeout);
     for (const auto& done : readers) {
       if (head) {
         readers_.await(*head, done);
+      } else if (Clock::now() < waits_until) {
+        readers_.enlist(done);
       } else {
         done(false);
       }
     }
     std::this_thread::sleep_until(began + kLeastRound);
   }
+}
+
+Result<Position> ClusterLog::ask_for_head() {
+  const ServerId sequencer = context_.peers.view().self.sequencer;
+  if (sequencer == context_.config.id) return confirmed_head();
+  const auto head = context_.peers.ask(sequencer, AskHead{}, context_.config.failure_timeout);
+  if (head) context_.peers.learn_head(*head);
+  return head;
 }
 
 Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
@@ -344,7 +364,13 @@ std::optional<Control> ClusterLog::try_claim() {
     }
     self.head = std::max(self.head, control.head.position);
   });
-  if (claim->won) return control;
+  if (claim->won) {
+    const Clock::time_point end =
+        end_of_earlier_terms(context_.peers, view.self.epoch, control.membership);
+    const std::lock_guard lock(mutex_);
+    end_of_earlier_terms_ = end;
+    return control;
+  }
   // The holder may have won just now, and not yet have been heard.
   if (control.holder != 0 && control.holder != view.self.id) {
     no_claim_before_ = Clock::now() + patience;

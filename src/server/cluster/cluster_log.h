@@ -37,6 +37,7 @@ class ClusterLog final : public Log {
   void stop() override;
   void append(Epoch epoch, std::string entry) override;
   void confirm(Epoch epoch, std::function<void()> done) override;
+  std::optional<Clock::time_point> take_end_of_earlier_terms(Epoch epoch) override;
   void step_aside(Epoch epoch) override;
   void catch_up(std::function<void(bool)> done) override;
   bool has_room() const override;
@@ -57,6 +58,7 @@ class ClusterLog final : public Log {
   Result<bool> accept_store();
   // Finds out how far the log reaches, for the readers who enlist.
   void ask_for_readers(std::stop_token stop);
+  Result<Position> ask_for_head();
   // False if it must wait for something before it can get to `goal`.
   Result<bool> apply_up_to(Position goal, std::stop_token stop);
   // Those that follow what it has applied: from the sequencer if it has them, or else from etcd.
@@ -92,6 +94,7 @@ class ClusterLog final : public Log {
   Readers readers_;
   std::mutex mutex_;
   Leader* leader_ = nullptr;
+  std::optional<Clock::time_point> end_of_earlier_terms_;
   std::jthread thread_, asker_;
 };
 

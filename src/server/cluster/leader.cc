@@ -260,9 +260,17 @@ void Leader::confirm_loop() {
     lock.unlock();
     const Clock::time_point began = Clock::now();
     const bool review = began >= next_review;
-    const bool uncontested =
-        waiting.empty() ? looks_secure(context_.peers.view(), epoch_)
-                        : leadership_check.finds_no_successor(epoch_) || is_confirmed_by_a_commit();
+    auto roll = LeadershipCheck::Outcome::too_few_answers;
+    const auto call_roll = [&](etcd::Timeout timeout) -> Result<bool> {
+      roll = leadership_check.call_roll(epoch_, timeout);
+      if (roll != LeadershipCheck::Outcome::too_few_answers) return true;
+      if (const Result<bool> is_current = check(timeout); is_current && !*is_current) return false;
+      return Error{ETIMEDOUT, kAlone};
+    };
+    if (!waiting.empty() && !persist(call_roll)) return;
+    const bool uncontested = waiting.empty() ? looks_secure(context_.peers.view(), epoch_)
+                                             : roll == LeadershipCheck::Outcome::no_successor ||
+                                                   is_confirmed_by_a_commit();
     if (!uncontested && !persist(check)) return;
     for (const auto& done : waiting) done();
     crowd_.let_gather(began + kLongestRollCallRound);

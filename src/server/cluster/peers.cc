@@ -200,6 +200,17 @@ void Peers::learn_head(Position committed) {
   self_.head = std::max(self_.head, committed);
 }
 
+void Peers::note_roll_call(const RollCall& call) {
+  const std::lock_guard lock(mutex_);
+  roll_call_ = call;
+  roll_called_at_ = Clock::now();
+}
+
+std::pair<std::optional<RollCall>, Clock::time_point> Peers::last_roll_call() const {
+  const std::lock_guard lock(mutex_);
+  return {roll_call_, roll_called_at_};
+}
+
 Position Peers::head() const {
   std::lock_guard lock(mutex_);
   return self_.head;
@@ -305,7 +316,9 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
         encode(wants_report ? reply_with(call->id, encode(bare)) : reply_with(call->id, refusal)));
   }
   if (wants_report) {
-    const auto& [told, founding, is_to_leave] = std::get<AskReport>(call->request);
+    const auto& [told, founding, is_to_leave, roll_call] = std::get<AskReport>(call->request);
+    if (roll_call) roll_call_ = roll_call, roll_called_at_ = Clock::now();
+    self_.since_roll_call = std::chrono::nanoseconds(Clock::now() - roll_called_at_).count();
     if (is_to_leave) told_to_leave_at_ = Clock::now(), self_.is_leaving = true;
     if (told && told->version > self_.membership.version && told->find(self_.id)) {
       if (self_.has_no_past && !config_.guest) enter(founding);
@@ -325,7 +338,8 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
   }
   asio::post(threads_->workers, [=, this, borrowed = bytes] {
     const PeerReply reply = reply_with(call->id, service_(call->request));
-    connection->send(encode(reply), reply.body.size() > kKiB ? Lane::bulk : Lane::urgent);
+    connection->send(Message::uncompressed(encode(reply)),
+                     reply.body.size() > kKiB ? Lane::bulk : Lane::urgent);
   });
 }
 

@@ -66,6 +66,10 @@ class Peers {
   // Whether that has happened since the last call, to a server whose disk was not empty.
   bool take_left_behind();
   void learn_head(Position committed);
+  // For a sequencer's own. Those of the others are noted as they are answered.
+  void note_roll_call(const RollCall& call);
+  // And when that was; or none, and when this server started.
+  std::pair<std::optional<RollCall>, Clock::time_point> last_roll_call() const;
   Position head() const;
   Position applied() const;
 
@@ -121,6 +125,8 @@ class Peers {
   Report self_;
   bool is_left_behind_ = false;
   Clock::time_point told_to_leave_at_;
+  std::optional<RollCall> roll_call_;
+  Clock::time_point roll_called_at_ = Clock::now();
   std::map<ServerId, Peer> peers_;
 };
 

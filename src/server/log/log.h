@@ -1,14 +1,16 @@
 // The ordered log that feeds every server's store. One server at a time, the sequencer, appends to
-// it. Nothing here names a thread, clock or socket, so a simulator can stand on either side.
+// it. Nothing here needs a thread or a socket, so a simulator can stand on either side.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "wire/protocol/version.h"
 
@@ -96,6 +98,10 @@ class Log {
   // began; never, if one had. Calls share the work and finish in order, on any thread, perhaps
   // before this returns. Whatever arrived before the call may then be checked and answered.
   virtual void confirm(Epoch epoch, std::function<void()> done) = 0;
+
+  // A time by which clients had sent every request that a sequencer of an earlier epoch handles. It
+  // is known once in each epoch, since a second sequencer also has the first to wait for.
+  virtual std::optional<Clock::time_point> take_end_of_earlier_terms(Epoch /*epoch*/) { return {}; }
 
   // For reading, on any server. Calls `done(true)` once the listener has heard of every entry that
   // any server's had when this call began, or `done(false)` if that would take long. On any thread,

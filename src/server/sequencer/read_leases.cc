@@ -62,10 +62,10 @@ void ReadLeases::LatestByParty::note(const Party& party, Moment time) {
 
 ReadLeases::~ReadLeases() { counters_.leased_folders = 0; }
 
-Clock::time_point ReadLeases::inherit() {
+Clock::time_point ReadLeases::inherit(Clock::time_point last_asked) {
   const ShareRow* const share = state_.find(share_key());
   if (!share || !share->may_be_leased) return now_;
-  latest_term_ = inherited_until_ = now_ + kTerm;
+  latest_term_ = inherited_until_ = std::max(last_asked + kTerm, now_);
   reservations_.reserve(kRecall, kEveryFact);
   reservations_.set_alarm(inherited_until_, [this] { reservations_.release(kRecall, kEveryFact); });
   return inherited_until_;

@@ -69,8 +69,9 @@ class ReadLeases {
         send_(std::move(send)) {}
   ~ReadLeases();
 
-  // For a new sequencer. Returns the time until which its predecessor's leases may be in use.
-  Clock::time_point inherit();
+  // For a new sequencer, whose predecessors renewed no lease that was asked for after `last_asked`.
+  // Returns the time until which their leases may be in use, or the present.
+  Clock::time_point inherit(Clock::time_point last_asked);
   // Just before the reservations are given the time.
   void set_clock(Clock::time_point now) { now_ = now; }
   // Forgets what can no longer matter. It is called often, and seldom does any work.

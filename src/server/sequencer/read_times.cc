@@ -35,7 +35,10 @@ ReadTimes::ReadTimes(size_t buckets, Time start) : start_(start), mask_(buckets 
 }
 
 void ReadTimes::expect_crowd() {
-  ::madvise(buckets_.get(), (mask_ + 1) * sizeof(Bucket), MADV_HUGEPAGE);
+  const size_t bytes = (mask_ + 1) * sizeof(Bucket);
+  ::madvise(buckets_.get(), bytes, MADV_HUGEPAGE);
+  // A new sequencer is idle for two round trips, and then gets a failover's whole backlog.
+  if (notes_.capacity() == 0) ::madvise(buckets_.get(), bytes, MADV_POPULATE_WRITE);
 }
 
 // Reading an untouched page maps the kernel's page of zeros, and replacing that at the first write

@@ -83,16 +83,18 @@ void Sequencer::found_share() {
 // A predecessor's reservations were in its memory, so each kind is taken to cover every fact.
 void Sequencer::take_office(Clock::time_point now) {
   set_clock(now);
-  constexpr size_t kCrowdStreams = 256;
-  if (sessions_.streams() >= kCrowdStreams) expect_crowd();
+  constexpr size_t kCrowdStreams = 64;
+  if (backdating_.now() && sessions_.streams() >= kCrowdStreams) expect_crowd();
   read_locks_.inherit();
-  const Clock::time_point leased_until = read_leases_.inherit();
+  // Clients count both holds and leases from when they asked, so the election has used up much.
+  const Clock::time_point last_asked = log_.take_end_of_earlier_terms(options_.epoch).value_or(now);
+  const Clock::time_point leased_until = read_leases_.inherit(last_asked);
   timestamps_.distrust_until(leased_until);
   // Holds are waited out in front of the log instead, so that the backlog of a failover is judged
   // meanwhile.
+  const std::chrono::nanoseconds longest_hold(options_.last > 0 ? Reservations::kLongestHold : 0);
   const Clock::time_point held_until =
-      now +
-      std::chrono::nanoseconds(options_.last > 0 ? Reservations::kLongestHold : 10 * kMillisecond);
+      std::max(last_asked + longest_hold, now + std::chrono::milliseconds(10));
   state_.hold_until(held_until);
   // Holds and leases count as reads until they end.
   backdating_.distrust_until(std::max(held_until, leased_until));

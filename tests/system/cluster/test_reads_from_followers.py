@@ -132,3 +132,25 @@ def test_a_user_with_too_many_connections_shuts_out_nobody_else(lab):
         connection.close()
     greedy.daemon("start")
     assert greedy.plain("cat file").output == "fine\n"
+
+
+@pytest.mark.lab(servers=3, settings=CROWDED + ["cluster.failure_timeout = '500ms'"])
+def test_a_crowd_leaves_a_follower_that_has_become_the_sequencer(lab):
+    """Its connections outlast the failover, so they have to move afterwards."""
+    leader, *followers = roles(lab)
+    load = start_load(lab, "--clients=30 --rate=2000 --fetch-every=5 --time=100s --rtt=20ms")
+    try:
+        eventually(lambda: all(metric(lab, server, "fetches_total") > 100 for server in followers))
+        lab.server(leader, "kill")
+        sequencer = lab.leader()
+        follower, = set(followers) - {sequencer}
+
+        def only_the_follower_serves():
+            before = [metric(lab, server, "fetches_total") for server in (sequencer, follower)]
+            eventually(lambda: metric(lab, follower, "fetches_total") > before[1] + 200)
+            return metric(lab, sequencer, "fetches_total") == before[0]
+        eventually(only_the_follower_serves)
+        assert load.poll() is None, "an answer was wrong"
+    finally:
+        load.kill()
+        load.communicate()

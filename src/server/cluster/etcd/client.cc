@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kAvoidFor = 2s;
+constexpr auto kAvoidFor = 2s, kLongestAvoidance = 32s;
 constexpr auto kConnectFor = 5ms;
 constexpr auto kReconnectEvery = 100ms;
 
@@ -195,7 +195,7 @@ std::vector<std::string> Client::addresses() {
   std::vector<std::string> addresses = candidates_();
   std::lock_guard lock(mutex_);
   std::ranges::stable_sort(addresses, {}, [&, now = Clock::now()](const std::string& address) {
-    return std::pair(damaged_.contains(address), std::max(now, avoided_until_[address]));
+    return std::pair(damaged_.contains(address), std::max(now, avoided_[address].until));
   });
   return addresses;
 }
@@ -211,9 +211,17 @@ bool Client::is_damaged(const std::string& address) {
   return damaged_.contains(address);
 }
 
+// Each try of a member whose disk is still slow stalls every commit for a timeout.
 void Client::avoid(const std::string& address) {
   std::lock_guard lock(mutex_);
-  avoided_until_[address] = Clock::now() + kAvoidFor;
+  const Clock::time_point now = Clock::now();
+  auto& [until, length] = avoided_[address];
+  if (now >= until + kAvoidFor) {
+    length = kAvoidFor;
+  } else if (now >= until) {
+    length = std::min<Clock::duration>(4 * length, kLongestAvoidance);
+  }
+  until = now + length;
 }
 
 }  // namespace ahead::server::etcd

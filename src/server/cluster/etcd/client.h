@@ -110,6 +110,11 @@ class Client {
   }
 
  private:
+  struct Avoided {
+    Clock::time_point until;
+    Clock::duration length{};
+  };
+
   void avoid(const std::string& address);
 
   const Credentials credentials_;
@@ -119,7 +124,7 @@ class Client {
   std::atomic<uint64_t> bytes_used_ = 0, bytes_put_since_ = 0;
   std::mutex mutex_;
   std::map<std::string, Endpoint> endpoints_;
-  std::map<std::string, Clock::time_point> avoided_until_;
+  std::map<std::string, Avoided> avoided_;
   std::set<std::string> damaged_;
 };
 

@@ -33,6 +33,25 @@ struct Recovery {
   AHEAD_FIELDS(founding, raft_term, is_whole, has_unconfirmed)
 };
 
+// How far a server has got with copying its stores from the others.
+struct Filling {
+  uint64_t copied_bytes = 0;
+  uint64_t all_bytes = 0;
+  uint64_t bytes_per_second = 0;
+
+  AHEAD_FIELDS(copied_bytes, all_bytes, bytes_per_second)
+};
+
+// Who calls it: see server/cluster/leadership_check.h.
+struct RollCall {
+  FoundingId founding{};
+  Epoch epoch{};
+  uint64_t membership_version = 0;
+
+  bool operator==(const RollCall&) const = default;
+  AHEAD_FIELDS(founding, epoch, membership_version)
+};
+
 struct Report {
   ServerId id = 0;
   std::string client_address;
@@ -91,6 +110,9 @@ struct Report {
 
   Time sync_time = 0;  // of its disk, lately: see disk_health.h
 
+  std::optional<Filling> filling;       // of all its volumes
+  std::optional<Time> since_roll_call;  // since it last answered one, or else since it started
+
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
   bool holds(Position position) const {
@@ -107,7 +129,8 @@ struct Report {
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
   AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps, founding_id, has_no_past, opened_at,
                      store_foundings, copying_from, has_full_volume, has_spent_reserve,
-                     has_hung_disk, is_leaving, recovery, kept_after, kept_budget, sync_time)
+                     has_hung_disk, is_leaving, recovery, kept_after, kept_budget, sync_time,
+                     filling, since_roll_call)
 };
 
 struct Nothing {
@@ -122,9 +145,10 @@ struct AskReport {
   FoundingId founding_id{};  // of that
   // The server is about to be removed, so for a while it is to let nobody use its etcd member.
   bool is_to_leave = false;
+  std::optional<RollCall> roll_call;
 
   AHEAD_FIELDS()
-  AHEAD_ADDED_FIELDS(membership, founding_id, is_to_leave)
+  AHEAD_ADDED_FIELDS(membership, founding_id, is_to_leave, roll_call)
 };
 
 // Only the sequencer answers, once it has confirmed that it is one: no server had applied more than
@@ -196,6 +220,15 @@ struct GetChunk {
   Hash hash;
 
   AHEAD_FIELDS(hash)
+};
+
+// For a server that is copying another's packs, from version 13 on. A chunk that is missing or
+// damaged is empty. The answer ends early if it would be much longer than a ReadSnapshot's.
+struct GetChunks {
+  using Answer = std::vector<std::string>;
+  std::vector<Hash> hashes;
+
+  AHEAD_FIELDS(hashes)
 };
 
 struct SnapshotFile {
@@ -365,7 +398,7 @@ using PeerRequest =
                  GetEntries, ManageVolume, AskGhost, TakeCut, PauseVolumes, ReleaseVolumes, AskSite,
                  AskCut, GetLog, TellCuts, FreezeStandby, PromoteStandby, CloseSite, HaltSite,
                  GetRecords, GetPaths, GetRowsAtCut, DrillStandby, AskSlumbers, AskClients,
-                 AskLocks>;
+                 AskLocks, GetChunks>;
 
 struct PeerCall {
   FormatVersion version = kNewestVersion;  // the caller's

@@ -74,6 +74,7 @@ class SequencerThread::Loop {
   };
 
   Sequencer::Options posting_to_dispatcher(Sequencer::Options options);
+  void set_clocks(Clock::time_point now);
   bool can_gather() const { return scheduler_.ready() > 0 && groups_.size() < kGroupsAtOnce; }
   std::list<Group>::iterator next_to_handle();
   void tick();
@@ -120,8 +121,15 @@ Sequencer::Options SequencerThread::Loop::posting_to_dispatcher(Sequencer::Optio
   return options;
 }
 
+void SequencerThread::Loop::set_clocks(Clock::time_point now) {
+  sequencer_.set_clock(now);
+  const bool knows_the_time = knows_the_time_();  // first, since it never ceases to
+  sequencer_.set_time_of_day(*owner_.time_of_day_(), knows_the_time);
+}
+
 void SequencerThread::Loop::run() {
   Clock::time_point next_tick = Clock::now();
+  set_clocks(next_tick);
   sequencer_.take_office(next_tick);
   for (;;) {
     const bool has_work = can_gather() || next_to_handle() != groups_.end();
@@ -133,9 +141,7 @@ void SequencerThread::Loop::run() {
     if (news.stopping) return;
 
     const Clock::time_point start = Clock::now();
-    sequencer_.set_clock(start);
-    const bool knows_the_time = knows_the_time_();  // first, since it never ceases to
-    sequencer_.set_time_of_day(*owner_.time_of_day_(), knows_the_time);
+    set_clocks(start);
     sequencer_.committed(news.committed);
     sequencer_.saved(news.saved);
     dispatcher_.dispatch();
