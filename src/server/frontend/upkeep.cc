@@ -5,6 +5,7 @@
 #include "base/program.h"
 #include "base/units.h"
 #include "server/frontend/last_done.h"
+#include "server/frontend/removals.h"
 #include "server/store/collection.h"
 #include "server/store/scrub.h"
 #include "server/store/sweep.h"
@@ -90,6 +91,7 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
   Position settled = 0;
   bool has_looked_for_old_content = false, is_migrating = false, had_retired_packs = false;
   LastDone last(store, "swept");
+  Removals removals(store, every, stopping_);
   Clock::time_point strays_due, repair_due;
   for (const Clock::time_point began = Clock::now(); rest(std::min<Clock::duration>(every, 1s));) {
     had_retired_packs |= store.packs().retired_bytes() > 0;
@@ -121,16 +123,18 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
         .free = store.space().free_bytes};
     // One lost chunk must not end a server right after each start, before its file can be removed.
     const bool is_due = signs.call_for_a_sweep() || (signs.periods > 0 && store.has_suspects());
-    if (!is_due && !migrates) {
+    if (!is_due && !migrates && !removals.call_for_a_sweep(settles)) {
       settled = to_settle;
       if (!is_migrating && !had_retired_packs) swept_for_ = settled;
       continue;
     }
 
+    removals.begin_sweep();
     const AtLoss at_loss = is_due ? AtLoss::report_damage : AtLoss::only_give_up;
     auto swept = sweep(store, stopping_, at_loss);
     while (!swept && swept.error().code == EAGAIN && rest(10ms))
       swept = sweep(store, stopping_, at_loss);
+    removals.end_sweep(bool(swept));
     if (!swept && store.latest().sound() && !stopping_) {
       log_warning("cannot sweep: ", swept.error().message);
       if (is_due) rest(every);

@@ -1,7 +1,9 @@
 #include "server/sequencer/orphans.h"
 
+#include "fs/holes.h"
 #include "server/sequencer/closes.h"
 #include "server/sequencer/number_leases.h"
+#include "server/sequencer/quotas.h"
 #include "server/sequencer/transaction.h"
 
 namespace ahead::server {
@@ -86,7 +88,10 @@ size_t Orphans::erase(Position since, Ino ino) {
                                                  .former = row->former};
   }
   note_collected(state_, ino);
-  if (row->inode.is_file()) forget_close(state_, ino);
+  if (row->inode.is_file()) {
+    note_released(state_, allocated_bytes(row->inode));
+    forget_close(state_, ino);
+  }
   state_.change(inode_key(ino)).reset();
   state_.change(locks_key(ino)).reset();
   return has_xattrs && state_.has_snapshots() ? kWeightOfXattrs : 1;

@@ -11,8 +11,8 @@ namespace {
 // Half of what a row can hold, so that files of 256 TiB, which `fallocate` makes at once, cannot
 // overflow it.
 constexpr int64_t kMostUsageBytes = INT64_MAX / 2;
-// An older sequencer would drop UsageRow::overdrawn.
-constexpr FormatVersion kOverdraftVersion = 13;
+// An older sequencer would drop UsageRow::overdrawn, and UsageRow::released.
+constexpr FormatVersion kOverdraftVersion = 13, kReleasedVersion = 13;
 
 UsageRow& change_usage(StateCache& state, QuotaId id) {
   std::optional<UsageRow>& row = state.change(usage_key(id));
@@ -57,6 +57,13 @@ int correct_usage(StateCache& state, const CorrectUsage& order) {
   return state.try_keep() ? 0 : E2BIG;
 }
 
+void note_released(StateCache& state, uint64_t bytes) {
+  const ShareRow* const share = bytes > 0 ? state.find(share_key()) : nullptr;
+  if (share && share->cluster_version() >= kReleasedVersion &&
+      state.find(usage_key(QuotaId::volume)))
+    change_usage(state, QuotaId::volume).released += bytes;
+}
+
 bool UsageMeter::is_counting() {
   if (!volume_) volume_ = state_.find(usage_key(QuotaId::volume));
   return *volume_ != nullptr;
@@ -64,6 +71,9 @@ bool UsageMeter::is_counting() {
 
 void UsageMeter::note(const Inode& before, const Inode& after) {
   if (!after.is_folder()) last_uid_ = after.uid;
+  // Less than a block is not worth a change of the row.
+  if (after.is_file() && allocated_bytes(before) >= allocated_bytes(after) + kBlockBytes)
+    note_released(state_, allocated_bytes(before) - allocated_bytes(after));
   int64_t old_bytes = charge_for(before), new_bytes = charge_for(after);
   const bool changes_hands = before.uid != after.uid && old_bytes > 0;
   const bool grows_unnamed = after.links == 0 && allocated_bytes(after) > allocated_bytes(before);

@@ -24,6 +24,8 @@ void begin_counting_usage(StateCache& state);
 // These return 0 or an errno. The caller has checked that the user is root.
 int set_quota(StateCache& state, const SetQuota& order);
 int correct_usage(StateCache& state, const CorrectUsage& order);
+// No live inode refers to so much content any more.
+void note_released(StateCache& state, uint64_t bytes);
 
 // Follows one batch. Its changes to the rows are tentative, like the batch's own.
 class UsageMeter {

@@ -347,9 +347,12 @@ struct UsageRow {
   // What writes that had returned took beyond the limit. It counts only as far as `bytes` is still
   // beyond that. From version 13 on.
   uint64_t overdrawn = 0;
+  // In the volume's row only, from version 13 on: the sizes of all the files that have been erased,
+  // and of all that has been cut off files. It wraps round. See server/frontend/removals.h.
+  uint64_t released = 0;
 
   AHEAD_FIELDS(bytes, files, limit, counts)
-  AHEAD_ADDED_FIELDS(overdrawn)
+  AHEAD_ADDED_FIELDS(overdrawn, released)
 };
 
 // Its key is its slot.

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from harness import BIN, Job
+from harness.rigs.cluster import data
 
 
 def start(lab, which, launcher=()):
@@ -42,3 +43,16 @@ def save(path, content):
     with open(path, "wb") as file:
         file.write(content), file.flush(), os.fsync(file.fileno())
     return content
+
+
+def packs(lab, number):
+    return set(data(lab, number).glob("store/*.pack"))
+
+
+def size_of(paths):
+    """Of those that have not just been removed."""
+    total = 0
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):
+            total += path.stat().st_size
+    return total

@@ -11,21 +11,9 @@ import pytest
 from harness import ahead, eventually
 from harness.rigs.cluster import await_spare, data, fresh_client, log
 from harness.rigs.releases import check_has_everything, revive, unpack
+from harness.rigs.server_disk import packs, size_of
 
 MIB = 1 << 20
-
-
-def packs(lab, number):
-    return set(data(lab, number).glob("store/*.pack"))
-
-
-def size_of(paths):
-    """Of those that have not just been removed."""
-    total = 0
-    for path in paths:
-        with contextlib.suppress(FileNotFoundError):
-            total += path.stat().st_size
-    return total
 
 
 def has_packed(lab, number, size):
