@@ -10,6 +10,7 @@ from pathlib import Path
 
 from harness import etcd
 
+from .ballast import Ballast
 from .machine import drop_unsynced
 from .rig import CLIENT_PORT, GROUPS, LOCK_LEASE, ROUND_TRIPS, VIRTUAL, VOLUMES, Failed, group_of, now, run
 
@@ -44,7 +45,7 @@ class Schedule:
 class ServerFaults(Schedule):
     PACK = ("kill_one", "kill_group", "kill_all", "two_outages", "pause_one", "pause_group", "partition", "part_groups",
             "part_groups_slow_log", "part_groups_slow_log", "slow_disk", "kill_etcd", "wipe", "old_disk", "old_device", "rolling_restart",
-            "replace", "removal_broken_off", "grow")
+            "replace", "removal_broken_off", "grow", "broken_refill")
     HARSH = ("failed_read", "corrupt_read", "lose_power") * 3 + ("failed_sync", "nearly_full_disk", "full_disk", "wrong_clock") * 2
 
     def __init__(self, *arguments):
@@ -220,6 +221,28 @@ class ServerFaults(Schedule):
         with self.down_for_a_new_disk(slot) as data:
             shutil.rmtree(data)
             data.mkdir()
+
+    def broken_refill(self, slot):
+        """A wiped server, or one from which it copies, fails again and again while it fills. Once it votes, its own disk must have all."""
+        others = [each for each in GROUPS[group_of(slot)] if each != slot]
+        with Ballast(self.rig, group_of(slot), self.dice) as ballast:
+            self.rig.act("kill", slot)
+            shutil.rmtree(data := self.rig.folder(slot) / "data")
+            data.mkdir()
+            self.rig.slow_file(slot).write_text("250")  # or it would be done before anything could fail
+            self.rig.start(slot)
+            self.details["blows"] = []
+            for _ in range(self.dice.randint(1, 3)):
+                ballast.await_another_pack(slot)
+                blows = [(self.restart, [slot]), (self.restart, [self.dice.choice(others)]), (self.restart, [slot, *others]),
+                         (self.pause, [self.dice.choice(others)]), (self.partition, [slot])]
+                blow, victims = self.dice.choice(blows + [(lambda *slots: self.cut_power(slots), [slot])] * 2 * self.rig.harsh)
+                self.details["blows"].append([blow.__name__, victims])
+                blow(*victims)
+                self.rig.slow_file(slot).write_text("250")
+            self.rig.slow_file(slot).unlink()
+            ballast.check_once_it_votes(slot, others)
+            self.await_return(slot)
 
     def await_return(self, slot):
         """If it stays out, that is a finding. It is then told who the members are, so that the run can go on."""

@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <filesystem>
 #include <set>
 #include <shared_mutex>
 
@@ -16,6 +15,7 @@
 #include "server/cluster/log_links.h"
 #include "server/cluster/log_recovery.h"
 #include "server/cluster/reconfiguration.h"
+#include "server/cluster/refill.h"
 #include "server/cluster/snapshots.h"
 #include "server/cluster/trimming.h"
 
@@ -28,8 +28,7 @@ constexpr auto kUpkeepInterval = 500ms;
 constexpr auto kMeasuringInterval =
     100ms;  // what users write in this time comes out of the reserve
 constexpr uint64_t kTurnsOfAHungDisk = 6s / kMeasuringInterval;
-constexpr uint64_t kLeastSpareBytes = 16 * kMiB;  // that a copy leaves for etcd and the blobs
-constexpr char kFounderFile[] = "/founder";       // see Node::founded_on()
+constexpr char kFounderFile[] = "/founder";  // see Node::founded_on()
 
 // The members of servers that say theirs is up, this server's own first.
 std::vector<std::string> live_members(const ClusterConfig& config, const PeerView& view) {
@@ -90,7 +89,9 @@ struct Node::Parts {
   IncarnationFile incarnation{folder + "/memory", peers};
   const std::string passing = place_near_store(options.data + "/store", folder, "passing");
   Lender lender{passing};
-  ServerId last_source = 0;
+  FillTally own_tally{peers};
+  Refill refill{context, host.own_tally, passing,
+                place_near_store(options.data + "/store", folder, "filling")};
   std::optional<std::vector<ServerId>> revoked;
   std::shared_mutex log_mutex;
   ClusterLog* log = nullptr;
@@ -142,6 +143,7 @@ struct Node::Parts {
     return encode(blob->bytes);
   }
   Result<std::string> serve(const GetChunk& get) { return encoded(lender.chunk(get.hash)); }
+  Result<std::string> serve(const GetChunks& get) { return encoded(lender.chunks(get.hashes)); }
   Result<std::string> serve(const LendSnapshot& ask) { return encoded(lender.lend(ask.borrower)); }
   Result<std::string> serve(const ReadSnapshot& read) { return encoded(lender.read(read)); }
   Result<std::string> serve(const ReturnSnapshot& done) {
@@ -313,6 +315,7 @@ struct Node::Parts {
           trimmer.turn(stop, 1 + host.guests);  // it fails while etcd does, which others report
       if (!options.host) refresh_log_links(options.data);
       lender.take_back_abandoned();
+      if (has_caught_up) refill.abandon();
       publish_cluster_version();
     }
     return {};
@@ -484,80 +487,7 @@ std::unique_ptr<Log> Node::open_log(Store& store) {
 }
 
 Status Node::replace_store(const std::string& folder, std::stop_token stop) {
-  // With an older store than this, entries would be lost that are no longer in the log.
-  const auto control = parts_->etcd_log.control(1s);
-  AHEAD_TRY(control);
-  const PeerView view = parts_->peers.view();
-  const Position least = std::max({control->trimmed, view.self.released, Position{1}});
-
-  // Not the same one twice running, in case its store is the damaged one; and not the sequencer,
-  // which has enough to do, if another is as far along.
-  Position wanted = least;
-  for (const Report& peer : view.heard) wanted = std::max(wanted, peer.released);
-  const auto merit = [&](const Report& peer) {
-    return std::tuple(peer.store_open && peer.applied >= wanted, peer.id != parts_->last_source,
-                      !peer.leading);
-  };
-  const auto source = std::ranges::max_element(view.heard, {}, merit);
-  if (source == view.heard.end() || !std::get<0>(merit(*source))) {
-    return Error{EAGAIN, "no other server has a store that is recent enough"};
-  }
-  parts_->last_source = source->id;
-  log_info("copying the store of server ", source->id);
-
-  const std::string incoming = parts_->passing + "/new", old = parts_->passing + "/old";
-  std::optional<Result<std::unique_ptr<Store>>> own;  // opened if some chunk is nowhere else
-  bool has_own = true;
-  const auto find_chunk = [&](const Hash& hash) -> std::optional<std::string> {
-    if (auto bytes = borrow_chunk(parts_->peers, hash)) return bytes;
-    if (!own) own = Store::open_to_read(folder);
-    auto chunk = *own ? (**own)->sound_chunk(hash) : std::nullopt;
-    return chunk ? std::optional(std::move(chunk->bytes)) : std::nullopt;
-  };
-  // A server that was away must be able to return to a disk that is more than half full.
-  const auto make_room = [&](uint64_t bytes) -> Status {
-    const auto has_newer = [&](const Report& voter) {
-      return voter.id != view.self.id && voter.store_open && voter.released >= least;
-    };
-    if (!is_nearly_full(incoming, bytes)) return {};
-    if (has_own && parts_->peers.view().majority(has_newer)) {
-      log_warning("removing its own store to make room, since a majority hold newer ones");
-      own.reset();
-      AHEAD_TRY(supersede_store(folder, old, ""));
-      has_own = false;
-    }
-    std::error_code why;
-    if (std::filesystem::space(incoming, why).available > bytes + kLeastSpareBytes) return {};
-    return Error{has_own ? EAGAIN : ENOSPC,
-                 has_own
-                     ? "there is no room for two, and too few others hold one to give up its own"
-                     : "the disk is too small for the store of the other servers"};
-  };
-  const auto ask_to_keep_log = [&] {
-    const PeerView now = parts_->peers.view();
-    if (const Report* lender = now.find(source->id))
-      parts_->peers.publish([&](Report& self) { self.copying_from = lender->applied; });
-  };
-  const Loan loan{
-      .lender = parts_->peers.link(source->id),
-      .borrower = view.self.id,
-      .is_worth_waiting = [&] { return parts_->peers.view().find(source->id) != nullptr; },
-      .make_room = make_room,
-      .find_chunk = find_chunk,
-      .before_round = ask_to_keep_log};
-  if (!loan.lender) return Error{EHOSTDOWN, "the server has been removed"};
-  const auto borrowed = borrow_store(loan, incoming, stop);
-  if (!borrowed) parts_->peers.publish([](Report& self) { self.copying_from = 0; });
-  AHEAD_TRY(borrowed);
-  if (borrowed->applied < least) {
-    AHEAD_TRY(remove_tree(incoming));
-    return Error{EAGAIN, "the copy is older than its server said"};
-  }
-  // Refusing it would leave all the rest with one copy too few, for good.
-  if (borrowed->lost_chunks > 0)
-    log_error(borrowed->lost_chunks, " chunks are damaged on every server that answers");
-  own.reset();
-  return supersede_store(folder, old, incoming);
+  return parts_->refill.replace(folder, std::move(stop));
 }
 
 }  // namespace ahead::server::cluster

@@ -8,6 +8,7 @@
 //                  probe      see disk_health.h
 //                  passing/   stores on their way in or out; emptied at each start. It lies in
 //                             <data>/store if either folder has a disk of its own
+//                  filling/   see shelf.h; it lies beside `passing`
 //
 // Each further volume of the group has a Node too, called a guest, in a data folder of its own. It
 // has its own log, blobs and sequencer, but no etcd member and no say in who votes: in those things

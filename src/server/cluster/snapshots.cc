@@ -3,34 +3,37 @@
 #include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 
-#include <deque>
 #include <filesystem>
 #include <map>
 #include <random>
+#include <thread>
 
 #include "base/clock.h"
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
+#include "server/cluster/file_fetcher.h"
+#include "server/cluster/shelf.h"
 
 namespace ahead::server::cluster {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kSliceBytes = 1 * kMiB;
 constexpr size_t kSectorBytes = 4 * kKiB;
-constexpr size_t kSlicesInFlight = 8;
-constexpr auto kPatience = 60s;
 constexpr int kMaxRounds = 8;
-constexpr size_t kMostDamagedChunks = 1024;  // their sound copies wait in memory
+
+Error as_damage(const Error& why) {
+  return why.code == EIO ? Error{kDamagedCopy.code, kDamagedCopy.message + ": " + why.message}
+                         : why;
+}
 
 // How much of each file need not be fetched again. A pack may have grown, but only at its end.
 std::map<std::string, uint64_t> shared_tables(const Snapshot& held, const Snapshot& lent) {
   std::map<std::string, uint64_t> tables, shared;
-  if (held.lineage != lent.lineage) return {};
   for (const auto& [path, size] : held.files) {
-    if (path.ends_with(".sst") || path.ends_with(".blob") || pack_named(path)) tables[path] = size;
+    const bool is_table = path.ends_with(".sst") || path.ends_with(".blob");
+    if ((is_table && held.lineage == lent.lineage) || pack_named(path)) tables[path] = size;
   }
   for (const auto& [path, size] : lent.files) {
     if (tables.contains(path) && tables[path] <= size) shared[path] = tables[path];
@@ -38,90 +41,87 @@ std::map<std::string, uint64_t> shared_tables(const Snapshot& held, const Snapsh
   return shared;
 }
 
-template <class R>
-Result<typename R::Answer> await(const Loan& loan, Pending<R> pending, std::stop_token stop,
-                                 std::chrono::seconds patience = kPatience) {
-  const auto deadline = Clock::now() + patience;
-  while (!pending.ready_within(50ms) && !stop.stop_requested() && Clock::now() < deadline &&
-         loan.is_worth_waiting()) {
-  }
-  return pending.wait({});
-}
+// One store's files on their way into a directory, in rounds.
+class Copy {
+ public:
+  Copy(const Loan& loan, std::string folder, std::stop_token stop)
+      : loan_(loan), folder_(std::move(folder)), stop_(std::move(stop)) {}
 
-// What is lacking of one file.
-struct Tail {
-  SnapshotFile file;
-  uint64_t from = 0;
+  // Brings the files up to the lender's present ones. Returns whether the fetching was short.
+  // Unless the lender is still of lineage `verified`, the packs are checked as they come.
+  Result<bool> round(std::optional<uint64_t> verified) {
+    Clock::time_point began = Clock::now();
+    loan_.before_round();
+    auto asked = loan_.lender->ask(LendSnapshot{loan_.borrower});
+    const auto lent = await(asked, loan_.is_worth_waiting, stop_).wait({});
+    AHEAD_TRY(lent);
+    const auto kept = keep_what_is_shared(*lent);
+    AHEAD_TRY(kept);
+    const bool checks = loan_.find_chunk && verified != lent->lineage;
+    std::vector<Tail> unchecked, packs;
+    uint64_t all_bytes = 0, lacking_bytes = 0;
+    for (const SnapshotFile& file : lent->files) {
+      if (file.path.find('/') != file.path.npos) return Error{EPROTO, "a malformed snapshot"};
+      const uint64_t from = kept->contains(file.path) ? kept->at(file.path) : 0;
+      all_bytes += file.size;
+      lacking_bytes += file.size - from;
+      if (!kept->contains(file.path) || from < file.size)
+        (checks && pack_named(file.path) ? packs : unchecked).push_back({file, from});
+    }
+    FileFetcher fetcher(loan_, folder_, all_bytes, lacking_bytes, stop_);
+    AHEAD_TRY(fetcher.fetch(std::move(unchecked)));
+    if (!packs.empty()) {
+      std::ranges::sort(packs, {}, [](const Tail& tail) { return pack_named(tail.file.path); });
+      const Clock::time_point paused = Clock::now();
+      PackIndex index(folder_);
+      AHEAD_TRY(fill(index, packs));
+      began += Clock::now() - paused;  // no further round would make that shorter
+      AHEAD_TRY(fetcher.fetch_and_check(std::move(packs), index, doubted_));
+    }
+    held_ = *lent;
+    return Clock::now() - began < loan_.short_round;
+  }
+
+  uint64_t lineage() const { return held_.lineage; }
+  const HashSet& doubted() const { return doubted_; }
+
+ private:
+  Result<std::map<std::string, uint64_t>> keep_what_is_shared(const Snapshot& lent) {
+    if (held_.files.empty() && loan_.shelf)
+      return loan_.shelf->hand_over(loan_.lender_id, lent, folder_);
+    const std::map<std::string, uint64_t> kept = shared_tables(held_, lent);
+    for (const SnapshotFile& file : held_.files) {
+      if (kept.contains(file.path)) continue;
+      AHEAD_TRY(remove_tree(folder_ + "/" + file.path));
+      if (const auto id = pack_named(file.path); id && loan_.shelf)
+        AHEAD_TRY(loan_.shelf->drop(*id));
+    }
+    return kept;
+  }
+
+  Status fill(PackIndex& index, const std::vector<Tail>& packs) const {
+    // Reading a large store's rows takes minutes, in which the lender would take its loan back.
+    const std::jthread renewer([&](std::stop_token stop) {
+      while (rest(stop, kLoanPatience / 4))
+        loan_.lender->ask(ReadSnapshot{loan_.borrower, packs.front().file.path});
+    });
+    std::map<PackId, uint64_t> from;
+    for (const Tail& tail : packs) from[*pack_named(tail.file.path)] = tail.from;
+    const auto store = Store::open_to_read(folder_);
+    if (!store) return as_damage(store.error());
+    AHEAD_TRY(index.fill((*store)->latest(), from, [this] { return stop_.stop_requested(); }));
+    return (*store)->latest().sound() ? Status{} : kDamagedCopy;
+  }
+
+  const Loan& loan_;
+  const std::string folder_;
+  const std::stop_token stop_;
+  Snapshot held_;
+  HashSet doubted_;
 };
 
-// Neither the link nor the disk rests between files: the next one's slices are asked for early, and
-// each is synced only once the next has been written.
-Status fetch_tails(const Loan& loan, const std::vector<Tail>& tails, const std::string& folder,
-                   std::stop_token stop) {
-  uint64_t bytes_left = 0;
-  for (const auto& [file, from] : tails) bytes_left += file.size - from;
-  std::deque<Tail> unasked(tails.begin(), tails.end());
-  std::deque<Pending<ReadSnapshot>> slices;
-  const auto next_slice = [&] {
-    while (!unasked.empty() && slices.size() < kSlicesInFlight) {
-      auto& [file, from] = unasked.front();
-      const auto length = static_cast<uint32_t>(std::min(kSliceBytes, file.size - from));
-      if (length > 0)
-        slices.push_back(loan.lender->ask(ReadSnapshot{loan.borrower, file.path, from, length}));
-      from += length;
-      if (from == file.size) unasked.pop_front();
-    }
-    auto bytes = await(loan, std::move(slices.front()), stop);
-    slices.pop_front();
-    return bytes;
-  };
-  Fd unsynced;
-  for (const auto& [file, from] : tails) {
-    if (file.path.find('/') != file.path.npos) return Error{EPROTO, "a malformed snapshot"};
-    auto out =
-        open_file(folder + "/" + file.path, O_WRONLY | O_CREAT | (from == 0 ? O_TRUNC : O_APPEND));
-    AHEAD_TRY(out);
-    for (uint64_t at = from; at < file.size; at += kSliceBytes) {
-      if (stop.stop_requested()) return Error{ECANCELED, "the server is stopping"};
-      const auto bytes = next_slice();
-      AHEAD_TRY(bytes);
-      AHEAD_TRY(loan.make_room(bytes_left));
-      AHEAD_TRY(write_all(out->get(), *bytes));
-      bytes_left -= bytes->size();
-      // Dirty pages must not pile up in front of etcd's fsyncs.
-      if (::sync_file_range(out->get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0)
-        return system_error(folder);
-    }
-    if (unsynced && ::fdatasync(unsynced.get()) != 0) return system_error(folder);
-    unsynced = std::move(*out);
-  }
-  if (unsynced && ::fdatasync(unsynced.get()) != 0) return system_error(folder);
-  return {};
-}
-
-// Brings the files in `folder`, which are those of `held`, up to the lender's present ones.
-Status copy_round(const Loan& loan, Snapshot& held, const std::string& folder,
-                  std::stop_token stop) {
-  const auto lent = await(loan, loan.lender->ask(LendSnapshot{loan.borrower}), stop);
-  AHEAD_TRY(lent);
-  const std::map<std::string, uint64_t> kept = shared_tables(held, *lent);
-  const auto had = [&](const SnapshotFile& file) {
-    return kept.contains(file.path) ? kept.at(file.path) : 0;
-  };
-  for (const SnapshotFile& file : held.files) {
-    if (!kept.contains(file.path)) AHEAD_TRY(remove_tree(folder + "/" + file.path));
-  }
-  std::vector<Tail> tails;
-  for (const SnapshotFile& file : lent->files) {
-    if (!kept.contains(file.path) || had(file) < file.size) tails.push_back({file, had(file)});
-  }
-  AHEAD_TRY(fetch_tails(loan, tails, folder, stop));
-  held = *lent;
-  return {};
-}
-
-// Reading a large copy takes so long that further rounds must follow. So it leaves the files as
-// they are, and the chunks are mended at the end.
+// Following every inode of a large copy takes so long that further rounds must follow. So it leaves
+// the files as they are, and the chunks are mended at the end.
 struct Inspection {
   uint64_t lineage = 0;
   Position applied = 0;
@@ -129,22 +129,23 @@ struct Inspection {
   absl::flat_hash_map<Hash, std::optional<std::string>, std::hash<Hash>> chunks;
 };
 
-Result<Inspection> inspect(const Loan& loan, const std::string& folder, std::stop_token stop) {
+Result<Inspection> inspect(const Loan& loan, const Copy& copy, const std::string& folder,
+                           std::stop_token stop) {
   const auto store = Store::open_to_read(folder);
-  AHEAD_TRY(store);
-  Inspection found{.applied = (*store)->applied()};
+  if (!store) return as_damage(store.error());
+  Inspection found{.lineage = copy.lineage(), .applied = (*store)->applied()};
   std::atomic<bool> gives_up = false;
   const std::stop_callback on_stop(stop, [&] { gives_up = true; });
-  const Status verified = verify(**store, gives_up, [&](const Hash& hash) {
+  const auto find_chunk = [&](const Hash& hash) {
     const auto [chunk, is_new] = found.chunks.try_emplace(hash);
     if (found.chunks.size() > kMostDamagedChunks) gives_up = true;
     if (is_new && !gives_up) chunk->second = loan.find_chunk(hash);
     if (chunk->second && hash_chunk(*chunk->second) != hash) chunk->second.reset();
     return chunk->second;
-  });
-  if (found.chunks.size() > kMostDamagedChunks || (!verified && verified.error().code == EIO))
-    return Error{EIO, "the copy is damaged"};
-  AHEAD_TRY(verified);
+  };
+  const Status verified = verify(**store, gives_up, find_chunk, &copy.doubted());
+  if (found.chunks.size() > kMostDamagedChunks) return kDamagedCopy;
+  if (!verified) return as_damage(verified.error());
   return found;
 }
 
@@ -164,23 +165,19 @@ Result<Borrowed> mend(const std::string& folder, const Inspection& found) {
 
 Result<Borrowed> copy_and_mend(const Loan& loan, const std::string& folder, std::stop_token stop) {
   AHEAD_TRY(make_folder(folder));
-  Snapshot held;
+  Copy copy(loan, folder, stop);
   std::optional<Inspection> found;
   for (int round = 1;; round++) {
-    const auto began = Clock::now();
-    const auto is_fresh = [&] { return Clock::now() - began < loan.short_round; };
-    loan.before_round();
-    AHEAD_TRY(copy_round(loan, held, folder, stop));
-    if (!is_fresh() && round < kMaxRounds) {
+    const Clock::time_point began = Clock::now();
+    const Result<bool> was_short = copy.round(found ? std::optional(found->lineage) : std::nullopt);
+    AHEAD_TRY(was_short);
+    if (!*was_short && round < kMaxRounds) {
       log_info("copying what has been written meanwhile into ", folder);
       continue;
     }
-    if (!loan.find_chunk || (found && found->lineage == held.lineage)) break;
-    auto inspection = inspect(loan, folder, stop);
-    AHEAD_TRY(inspection);
-    found = std::move(*inspection);
-    found->lineage = held.lineage;
-    if (is_fresh()) break;
+    if (!loan.find_chunk || (found && found->lineage == copy.lineage())) break;
+    AHEAD_TRY(assign(found.emplace(), inspect(loan, copy, folder, stop)));
+    if (Clock::now() - began < loan.short_round) break;
     round = 0;
   }
   AHEAD_TRY(sync_path(folder));
@@ -197,14 +194,26 @@ void Lender::set_store(Store* store) {
 }
 
 Result<std::string> Lender::chunk(const Hash& hash) {
-  std::lock_guard lock(store_mutex_);
+  const std::shared_lock lock(store_mutex_);
   if (auto chunk = store_ ? store_->sound_chunk(hash) : std::nullopt)
     return std::move(chunk->bytes);
   return Error{ENOENT, "it has no sound copy of the chunk"};
 }
 
+Result<GetChunks::Answer> Lender::chunks(std::span<const Hash> hashes) {
+  const std::shared_lock lock(store_mutex_);
+  if (!store_) return Error{EAGAIN, "its store is closed"};
+  GetChunks::Answer found;
+  for (uint64_t bytes = 0; const Hash& hash : hashes.first(std::min(hashes.size(), kSliceBytes))) {
+    bytes += found.emplace_back(stored_bytes_of(*store_, hash)).size();
+    if (bytes > kSliceBytes) break;
+  }
+  return found;
+}
+
 Result<Snapshot> Lender::lend(ServerId borrower) {
-  std::lock_guard store_lock(store_mutex_);
+  const std::lock_guard lending(lending_);
+  const std::shared_lock store_lock(store_mutex_);
   if (!store_ || !store_->latest().sound()) return Error{EAGAIN, "its own store is not sound"};
   take_back(borrower);
   const std::string folder = folder_of(borrower);
@@ -259,7 +268,7 @@ void Lender::take_back(ServerId borrower) {
 void Lender::take_back_abandoned() {
   std::lock_guard lock(mutex_);
   std::erase_if(loans_, [this](const auto& loan) {
-    return Clock::now() - loan.second > kPatience && remove_tree(folder_of(loan.first));
+    return Clock::now() - loan.second > kLoanPatience && remove_tree(folder_of(loan.first));
   });
 }
 
@@ -279,7 +288,8 @@ Result<Borrowed> borrow_store(const Loan& loan, const std::string& folder, std::
   AHEAD_TRY(remove_tree(folder));
   auto borrowed = copy_and_mend(loan, folder, stop);
   // The lender takes it back by itself if this is lost.
-  std::ignore = await(loan, loan.lender->ask(ReturnSnapshot{loan.borrower}), stop, 1s);
+  auto returned = loan.lender->ask(ReturnSnapshot{loan.borrower});
+  await(returned, loan.is_worth_waiting, stop, 1s);
   if (!borrowed) AHEAD_TRY(remove_tree(folder));
   return borrowed;
 }

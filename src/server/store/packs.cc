@@ -26,6 +26,10 @@ Status remove_file(const std::string& path) {
 
 }  // namespace
 
+bool Place::holds(const Hash& hash, std::string_view bytes) const {
+  return bytes.size() == size && checksum_of(hash, bytes) == checksum;
+}
+
 std::optional<Place> place_in(std::string_view value) {
   if (!value.ends_with('\0')) return std::nullopt;
   // One that is malformed is still no chunk, and nothing can be read from pack 0.
@@ -101,7 +105,7 @@ Result<std::string> Packs::read(const Hash& hash, const Place& place) const {
     bytes = read_pack(open.pack->path(), place.offset, place.size);
   }
   if (!bytes) bytes = read_pack(path_of(place.pack), place.offset, place.size);
-  if (bytes && checksum_of(hash, *bytes) != place.checksum)
+  if (bytes && !place.holds(hash, *bytes))
     return Error{EIO, path_of(place.pack) + " is damaged at byte " + std::to_string(place.offset)};
   return bytes;
 }

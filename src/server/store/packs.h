@@ -20,6 +20,9 @@ namespace ahead::server {
 inline constexpr size_t kLeastPackedChunkBytes = 256;  // a smaller one stays in its row
 
 struct Place {
+  // Whether these are the bytes that were put here.
+  bool holds(const Hash& hash, std::string_view bytes) const;
+
   PackId pack{};
   uint64_t offset = 0;
   uint32_t size = 0;

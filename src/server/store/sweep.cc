@@ -18,8 +18,15 @@ constexpr size_t kRowBytes = 64;  // about what a key takes in a table
 // Goes once through a frozen state and all the content that it leads to.
 class Pass {
  public:
-  Pass(Store& store, const State& state, const std::atomic<bool>& stop, MendChunk mend, bool erases)
-      : store_(store), state_(state), stop_(stop), mend_(std::move(mend)), erases_(erases) {}
+  // Of the chunks in packs it reads only the `suspects`, or all if that is null.
+  Pass(Store& store, const State& state, const std::atomic<bool>& stop, MendChunk mend, bool erases,
+       const HashSet* suspects)
+      : store_(store),
+        state_(state),
+        stop_(stop),
+        mend_(std::move(mend)),
+        erases_(erases),
+        suspects_(suspects) {}
 
   Result<Swept> run() {
     for_each_needed_chunk(erases_, [this](const Hash& hash) { live_.add(hash); });
@@ -126,8 +133,8 @@ class Pass {
   }
 
   void check_packed(const Hash& hash, const Place& place) {
-    if (erases_ && (suspects_.contains(hash) || !store_.packs().covers(place))) bytes_of(hash);
-    if (!erases_) unread_.push_back({hash, place});
+    if (suspects_ && (suspects_->contains(hash) || !store_.packs().covers(place))) bytes_of(hash);
+    if (!suspects_) unread_.push_back({hash, place});
     if (unread_.size() == kReadAtOnce) read_packed();
   }
 
@@ -162,7 +169,7 @@ class Pass {
   const std::atomic<bool>& stop_;
   const MendChunk mend_;
   const bool erases_;
-  const HashSet suspects_ = erases_ ? store_.take_suspects() : HashSet();
+  const HashSet* const suspects_;
   Marks live_{store_.folder()}, bases_{store_.folder()};
   Marks found_{store_.folder()};  // those of `live_` that the store has
   std::optional<Hash> lost_;
@@ -181,7 +188,8 @@ Result<Swept> sweep(Store& store, std::atomic<bool>& stop, AtLoss at_loss) {
     if (at_loss == AtLoss::report_damage) return store.mend(hash);
     return store.database().try_mending(hash, "it is missing or damaged");
   };
-  const auto swept = Pass(store, *snapshot, stop, mend, true).run();
+  const HashSet suspects = store.take_suspects();
+  const auto swept = Pass(store, *snapshot, stop, mend, true, &suspects).run();
   store.end_sweep();
   snapshot.reset();
   AHEAD_TRY(swept);
@@ -196,9 +204,10 @@ Result<Swept> sweep(Store& store, std::atomic<bool>& stop, AtLoss at_loss) {
   return swept;
 }
 
-Status verify(Store& store, const std::atomic<bool>& stop, const MendChunk& mend) {
+Status verify(Store& store, const std::atomic<bool>& stop, const MendChunk& mend,
+              const HashSet* doubted) {
   AHEAD_TRY(store.verify_tables());
-  AHEAD_TRY(Pass(store, *store.pin(), stop, mend, false).run());
+  AHEAD_TRY(Pass(store, *store.pin(), stop, mend, false, doubted).run());
   return {};
 }
 

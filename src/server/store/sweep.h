@@ -31,6 +31,8 @@ using MendChunk = std::function<std::optional<std::string>(const Hash&)>;
 
 // Reads every live chunk, and every block of every table, but erases nothing. Entries may be
 // applied meanwhile. EIO for any damage but to a chunk's bytes.
-Status verify(Store& store, const std::atomic<bool>& stop, const MendChunk& mend);
+// With `doubted`, the caller has checked the packs, and only those of their chunks are read again.
+Status verify(Store& store, const std::atomic<bool>& stop, const MendChunk& mend,
+              const HashSet* doubted = nullptr);
 
 }  // namespace ahead::server

@@ -120,6 +120,16 @@ std::string state_of(const Report* report, Position head) {
                 report->full || report->has_full_volume ? "; disk nearly full" : "");
 }
 
+std::string progress_of(const Report* report) {
+  if (!report || !report->filling) return "";
+  const auto [copied, all, rate] = *report->filling;
+  const std::string text = concat("; has copied ", format_size(copied), " of ", format_size(all));
+  if (copied >= all) return text + ", and is checking its files";
+  if (rate == 0) return text;
+  return concat(text, " at ", format_size(rate), "/s, ",
+                format_duration(1s * int64_t((all - copied) / rate + 1)), " left");
+}
+
 // A server that votes may still be copying a store, or far behind. It is no spare until it could
 // take over, and an operator who upgrades one server at a time waits for just that. One that
 // nobody hears votes and keeps up for some seconds, but gets no answer from the sequencer.
@@ -174,7 +184,7 @@ Status status_of_group(const Arguments& arguments, GroupId group, Status has_roo
     const Report* report = survey->find(member.id);
     row(member.id, report ? report->client_address : client_address_for(member.address),
         report ? concat(report->applied) : "-",
-        state_of(report, *head) +
+        state_of(report, *head) + progress_of(report) +
             (has_sick_disk(*survey, report)
                  ? "; its disk takes " +
                        format_duration(std::chrono::nanoseconds(report->sync_time)) + " to sync"

@@ -7,6 +7,15 @@ namespace {
 
 std::atomic<uint64_t> last_question = 0;
 
+// A PeerReply that borrows its body, which may be megabytes.
+struct ReplyView {
+  uint64_t id = 0;
+  int32_t error = 0;
+  std::string_view body;
+
+  AHEAD_FIELDS(id, error, body)
+};
+
 }  // namespace
 
 Question::Question(const PeerRequest& request)
@@ -15,6 +24,12 @@ Question::Question(const PeerRequest& request)
       lane(std::holds_alternative<PutBlob>(request) ? Lane::bulk : Lane::urgent) {}
 
 void PeerLink::call(const Question& question, Done done) {
+  send(question, [done = std::move(done)](const Result<Body>& body) {
+    done(body ? Result(std::string(body->bytes())) : body.error());
+  });
+}
+
+void PeerLink::send(const Question& question, std::function<void(Result<Body>)> done) {
   const size_t bytes = question.message.payload().size();
   std::unique_lock lock(mutex_);
   if (question.lane == Lane::bulk && open_bytes_ + bytes > kPeerBacklogBytes) {
@@ -25,7 +40,7 @@ void PeerLink::call(const Question& question, Done done) {
     const auto self = shared_from_this();
     connection_ = dial(io_, tls_, address_,
                        {.on_open = [] {},
-                        .on_message = [self](std::string message) { self->on_message(message); },
+                        .on_message = std::bind_front(&PeerLink::on_message, self),
                         .on_drained = [] {},
                         .on_close = [self](Error why) { self->on_close(why); }});
   }
@@ -39,15 +54,16 @@ void PeerLink::hang_up() {
   if (connection_) connection_->close();
 }
 
-void PeerLink::on_message(const std::string& message) {
-  auto reply = decode<PeerReply>(message);
+void PeerLink::on_message(std::string message) {
+  const auto reply = decode<ReplyView>(message);
   std::unique_lock lock(mutex_);
   if (!reply || !open_.contains(reply->id)) return connection_->close();
   const Open answered = std::move(open_.extract(reply->id).mapped());
   open_bytes_ -= answered.bytes;
   lock.unlock();
-  if (reply->error) return answered.done(Error{reply->error, std::move(reply->body)});
-  answered.done(std::move(reply->body));
+  if (reply->error) return answered.done(Error{reply->error, std::string(reply->body)});
+  const size_t from = reply->body.empty() ? 0 : reply->body.data() - message.data();
+  answered.done(Body{std::move(message), from, reply->body.size()});
 }
 
 void PeerLink::on_close(const Error& why) {

@@ -21,25 +21,37 @@ struct Question {
   Lane lane;
 };
 
+// An encoded answer, within the message that brought it.
+struct Body {
+  std::string_view bytes() const { return std::string_view(message).substr(from, size); }
+
+  std::string message;
+  size_t from = 0, size = 0;
+};
+
 // The answer to a request of type R, on its way.
 template <class R>
 class Pending {
  public:
-  explicit Pending(std::future<Result<std::string>> body) : body_(std::move(body)) {}
+  explicit Pending(std::future<Result<Body>> body) : body_(std::move(body)) {}
 
   bool ready_within(std::chrono::milliseconds time) const {
     return body_.wait_for(time) == std::future_status::ready;
   }
   Result<typename R::Answer> wait(std::chrono::milliseconds timeout) {
-    if (!ready_within(timeout)) return Error{ETIMEDOUT, "no answer"};
-    const Result<std::string> body = body_.get();
-    AHEAD_TRY(body);
-    if (auto answer = decode<typename R::Answer>(*body)) return std::move(*answer);
+    const Result<Body> encoded = body(timeout);
+    AHEAD_TRY(encoded);
+    if (auto answer = decode<typename R::Answer>(encoded->bytes())) return std::move(*answer);
     return Error{EPROTO, "a malformed answer"};
+  }
+  // In place of wait(), for a caller that decodes a large answer without copying it.
+  Result<Body> body(std::chrono::milliseconds timeout) {
+    if (!ready_within(timeout)) return Error{ETIMEDOUT, "no answer"};
+    return body_.get();
   }
 
  private:
-  std::future<Result<std::string>> body_;
+  std::future<Result<Body>> body_;
 };
 
 // Connects when it is first needed, and again after a failure.
@@ -56,9 +68,9 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
 
   template <class R>
   Pending<R> ask(const R& request) {
-    auto body = std::make_shared<std::promise<Result<std::string>>>();
+    auto body = std::make_shared<std::promise<Result<Body>>>();
     Pending<R> pending(body->get_future());
-    call(Question(request), [body](Result<std::string> got) { body->set_value(std::move(got)); });
+    send(Question(request), [body](Result<Body> got) { body->set_value(std::move(got)); });
     return pending;
   }
 
@@ -67,11 +79,12 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
 
  private:
   struct Open {
-    Done done;
+    std::function<void(Result<Body>)> done;
     size_t bytes = 0;
   };
 
-  void on_message(const std::string& message);
+  void send(const Question& question, std::function<void(Result<Body>)> done);
+  void on_message(std::string message);
   void on_close(const Error& why);
 
   asio::io_context& io_;
