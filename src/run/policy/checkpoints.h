@@ -5,6 +5,8 @@
 // meanwhile. A checkpoint that is taken early may turn out to be one too many.
 #pragma once
 
+#include <utility>
+
 #include "base/limits.h"
 #include "fs/inode.h"
 #include "run/policy/switches.h"
@@ -15,6 +17,26 @@ namespace ahead::run {
 constexpr uint64_t checkpoint_weight(uint64_t bytes, bool has_threads) {
   return has_threads ? 4 * bytes : bytes;
 }
+
+// What a process's next checkpoint would cost it. The fork copies its page tables, and then each
+// page that it stores to faults and is copied, which is mostly the larger part. A process tends to
+// touch as many pages after one checkpoint as after the one before.
+struct NextCheckpoint {
+  constexpr void update(uint32_t checkpoints_now, uint64_t faults_now, uint64_t bytes) {
+    constexpr Time kForkPerMiB = 40 * kMicrosecond, kFault = 3 * kMicrosecond;
+    if (faults_now < first_fault) first_fault = 0;  // a rollback has replaced the real process
+    if (std::exchange(checkpoints, checkpoints_now) != checkpoints_now)
+      faults_before = faults_now - std::exchange(first_fault, faults_now);
+    const uint64_t pages = std::min(std::max(faults_before, faults_now - first_fault), bytes / kPage);
+    cost = static_cast<Time>(bytes / kMiB) * kForkPerMiB + static_cast<Time>(pages) * kFault;
+  }
+
+  Time cost = 0;
+  uint64_t updated_at = 0;     // by the processor's cycle counter
+  uint32_t checkpoints = 0;    // that it had taken then
+  uint64_t first_fault = 0;    // its count of faults, soon after the last of those
+  uint64_t faults_before = 0;  // between that and the one before
+};
 
 // Whether it is worth a fork just so that a write to the share can fail at its own call.
 constexpr bool is_cheap_to_checkpoint(uint64_t bytes, bool has_threads) {

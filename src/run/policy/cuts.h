@@ -46,7 +46,7 @@ class CutTimer {
 
   explicit CutTimer(Policies policies) : policies_(policies) {}
 
-  void note_empty() { due_since_ = put_off_since_ = 0; }
+  void note_empty() { due_since_ = put_off_since_ = spared_until_ = 0; }
   // Whether the open batch, which is not empty, should be closed now.
   bool is_due(Time now, Time round_trip, const OpenBatch& batch) {
     if (due_since_ == 0) due_since_ = now;
@@ -58,7 +58,23 @@ class CutTimer {
   Time deadline(Time round_trip, bool is_urgent) const {
     if (put_off_since_) return put_off_until_;
     if (is_urgent) return last_cut_ + kUrgentGap;
-    return std::max(due_since_ + lazy_gap(round_trip), lingers_until_);
+    return std::max({due_since_ + lazy_gap(round_trip), lingers_until_, spared_until_});
+  }
+  // The batch is due, but nobody waits for it. Whether it stays open for a moment longer, because
+  // the boundary would cost a busy process a dear checkpoint: a JVM of 130 MB copies pages for 30 ms
+  // after each. `dearest(least)` gives the highest such cost, or 0 if none is over `least`.
+  bool spares(Time now, bool is_awaited, auto dearest) {
+    const Time open_for = now - due_since_;
+    // The longer a batch is open, the likelier a guess in it goes stale, and the more is redone.
+    const Time longest =
+        is_awaited ? kLongestGap
+                   : std::clamp(4 * (due_since_ - failed_at_), kLongestGap, kLongestGapUnawaited);
+    if (!policies_.has(Policy::large_gap) || put_off_since_ || open_for >= longest) return false;
+    // A twentieth of its time may go on checkpoints, and a tenth once saves begin to lag.
+    if (dearest(open_for / (open_for < kLongestGap ? 20 : 10)) == 0) return false;
+    spared_until_ = std::min(now + std::clamp(open_for / 4, kLingerStep, 5 * kLingerStep),
+                             due_since_ + longest);
+    return true;
   }
   // The batch is due. A vfork child that guesses after the boundary has to wait for the server.
   bool puts_off(Time now, bool has_vfork_children) {
@@ -82,6 +98,7 @@ class CutTimer {
   static constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
   static constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
   static constexpr Time kLongestGapForFork = 1900 * kMillisecond;  // see longest_service()
+  static constexpr Time kLongestGapUnawaited = 4 * kSecond;          // see spares()
   static constexpr Time kLongestLinger = kSecond, kLingerStep = 10 * kMillisecond;
 
   static constexpr Time kCalmAfterFailure = 5 * kSecond;
@@ -115,6 +132,7 @@ class CutTimer {
   Time put_off_since_ = 0;  // see puts_off()
   Time put_off_until_ = 0;
   Time lingers_until_ = 0;
+  Time spared_until_ = 0;
   uint64_t dearest_checkpoint_ = 0;
   Time dearest_fork_ = 0;
 };

@@ -37,6 +37,7 @@ void Journal::link(Record& record, size_t bytes) {
   charge(record, bytes);
   open_bytes_ += bytes;
   if (record.kind == Record::Kind::guesses) open_guess_bytes_ += bytes;
+  if (record.kind == Record::Kind::output) last_output_ = record.at;
   is_awaited |= record.kind == Record::Kind::output || record.kind == Record::Kind::remark;
   if (record.process) record.process->last_record = record.at;
   if (record.kind != Record::Kind::boundary) ask_to_close_batch(Urgency::due);

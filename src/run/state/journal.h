@@ -116,6 +116,10 @@ class Journal {
   bool batch_may_linger() const {
     return !is_awaited && (batch_is_being_rewritten() || scratch_file != Ino::none);
   }
+  // Somebody outside the job may be waiting for what it holds: a line, a lock or a stream's end.
+  bool batch_has_news_for_outside() const {
+    return std::max({last_output_, last_lock, last_sent, last_close}) > last_boundary_;
+  }
 
   // For readers without the lock: every record up to here has had its whole effect.
   Position published() const { return published_; }
@@ -162,6 +166,7 @@ class Journal {
   uint64_t open_bytes_;
   uint64_t open_guess_bytes_;
   uint64_t rewritten_bytes_;  // since the last batch boundary, over bytes that were not saved yet
+  Position last_output_;
   Position open_barrier_;
   Position last_barrier_;
   Position turn_began_;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "run/policy/checkpoints.h"
 #include "run/state/checkpoint.h"
 #include "run/state/guess_buffer.h"
 #include "run/state/last_settings.h"
@@ -299,6 +300,7 @@ struct Process {
   Position looked_in_own_proc = 0;   // the supervisor may look there again until this is confirmed
   Checkpoint* checkpoint = nullptr;  // the newest
   uint32_t checkpoints_taken = 0;
+  NextCheckpoint next_checkpoint;
   uint32_t rollback_count = 0;  // rollbacks, less the checkpoints that it has got past since
   // It guesses none of its next few facts. They may be new ones each time, and never become
   // contended, as when a link keeps moving to a new folder.

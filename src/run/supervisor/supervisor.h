@@ -6,6 +6,7 @@
 #include <poll.h>
 
 #include "run/policy/cuts.h"
+#include "run/supervisor/batches/busy_processes.h"
 #include "run/supervisor/batches/pipeline.h"
 #include "run/supervisor/command_news.h"
 #include "run/supervisor/daemon_line.h"
@@ -97,6 +98,7 @@ class Supervisor {
 
   Time round_trip_;
   CutTimer cuts_{options_.policies};
+  BusyProcesses busy_;
   Time next_housekeeping_;
   Time next_reminder_ = 0;
   bool asked_for_inos_ = true;

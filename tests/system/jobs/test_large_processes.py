@@ -1,5 +1,6 @@
 """A process that is larger than the cap on unconfirmed state runs ahead all the same (run/state/large_checkpoints.h)."""
 import re
+import subprocess
 
 import pytest
 from harness import PYTHON, eventually
@@ -44,3 +45,15 @@ def test_it_copies_no_more_than_the_cap(lab):
     stale = Slow(lab, LARGE % 'name(b"copying")\nfor at in range(0, len(heap), 4096): heap[at] += 1\nprint(value)')
     [pid] = eventually(lambda: named(stale.job, "copying"))
     assert int(re.search(r"Private_Dirty: *(\d+)", proc_file(pid, "smaps_rollup"))[1]) >> 10 <= 256
+
+
+def test_what_it_writes_is_saved_though_it_stays_busy_and_nobody_waits(lab):
+    """Its batch stays open so as to spare it a checkpoint, but not for ever."""
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    office.plain(f"echo {NEW} >header")
+    work = 'open("out", "w").write(value)\nwhile not os.path.exists("stop"): sum(range(100000))\nprint("stopped")'
+    job = office.start(LARGE.replace("600 << 20", "100 << 20") % work, stdin=subprocess.PIPE)
+    job.tell()
+    eventually(lambda: centre.plain("cat out", status=None).output == NEW)
+    centre.plain("touch stop")
+    assert job.finish().output == "ready\nstopped\n"

@@ -2,6 +2,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
@@ -80,6 +81,20 @@ Footprint footprint() {
   }
   return {counted.bytes + (faults - counted.faults) * kPage, faults, counted.page_tables,
           to_time(usage.ru_stime)};
+}
+
+void estimate_next_checkpoint() {
+  constexpr uint64_t kCyclesBetween = 1 << 22;  // about 2 ms
+  NextCheckpoint& next = process().next_checkpoint;
+  const uint64_t now = read_cycle_counter();
+  if (now - next.updated_at < kCyclesBetween || program().borrows_memory) return;
+  next.updated_at = now;
+  rusage usage;
+  sys(SYS_getrusage, RUSAGE_SELF, &usage);
+  const auto faults = static_cast<uint64_t>(usage.ru_minflt);
+  // The kernel counts the peak of a vfork child's parent for the child, too.
+  const uint64_t bytes = std::min<uint64_t>(usage.ru_maxrss * kKiB, faults * kHugePage);
+  next.update(process().checkpoints_taken, faults, bytes);
 }
 
 void add_usage(rusage& sum, const rusage& more) {

@@ -18,6 +18,7 @@
 //   time that happens it holds out against the other threads for twice as long.
 #pragma once
 
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
@@ -50,6 +51,7 @@ long end_yielded_call(const SyscallArgs& call);
 inline long end_call(const SyscallArgs& call, long result) {
   Stall& state = thread().stall;
   state.since = 0;
+  if (state.effects_before != actor().effects) estimate_next_checkpoint();
   if (std::exchange(state.has_yielded, false) && result == kRestart)
     result = end_yielded_call(call);
   if (result != kRestart) state.lost_waits = 0, thread().pauses = 0, thread().has_blocked = false;

@@ -24,6 +24,8 @@ bool checkpoint_beats_waiting();
 // A process that takes in far more than it has will grow. If the next batch boundary would end its
 // checkpoint, a new one is cheaper now than then.
 void checkpoint_before_growing(uint64_t bytes);
+// After a call that has had an effect: brings Process::next_checkpoint up to date.
+void estimate_next_checkpoint();
 
 // ---- Mappings: mm/mappings.h.
 

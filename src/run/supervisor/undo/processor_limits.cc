@@ -7,11 +7,12 @@
 namespace ahead::run {
 namespace {
 
-// By the clock that the kernel compares with RLIMIT_CPU, which it calls CPUCLOCK_PROF.
-Time time_of(pid_t real_pid) {
-  timespec used{};
-  sys(SYS_clock_gettime, static_cast<clockid_t>(~static_cast<unsigned>(real_pid) << 3), &used);
-  return to_time(used);
+// The kernel's clocks of a process: CPUCLOCK_PROF, which it compares with RLIMIT_CPU and which moves
+// in ticks, and the exact CPUCLOCK_SCHED.
+constexpr unsigned kProfilingClock = 0, kSchedulersClock = 2;
+
+Time time_of(pid_t real_pid, unsigned clock = kProfilingClock) {
+  return read_clock(static_cast<clockid_t>(~static_cast<unsigned>(real_pid) << 3 | clock));
 }
 
 rlimit limit_of(pid_t real_pid) {
@@ -29,6 +30,8 @@ Time time_before_rollback(const Process& process) {
 }
 
 }  // namespace
+
+Time processor_time_of(pid_t real_pid) { return time_of(real_pid, kSchedulersClock); }
 
 bool has_had_soft_limit_raised(pid_t real_pid, const rlimit& limit) {
   return limit.rlim_cur != RLIM_INFINITY && limit.rlim_cur > 1 &&

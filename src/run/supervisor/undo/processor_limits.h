@@ -10,6 +10,9 @@
 
 namespace ahead::run {
 
+// Of all its threads; 0 if it has gone.
+Time processor_time_of(pid_t real_pid);
+
 // Whether the kernel has cause to end this real process with that signal. It may be a zombie.
 bool has_earned_by_its_time(pid_t real_pid, int signal);
 // Whether the soft limit is where the kernel leaves it after a SIGXCPU: a second further on.
