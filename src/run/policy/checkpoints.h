@@ -27,7 +27,8 @@ struct NextCheckpoint {
     if (faults_now < first_fault) first_fault = 0;  // a rollback has replaced the real process
     if (std::exchange(checkpoints, checkpoints_now) != checkpoints_now)
       faults_before = faults_now - std::exchange(first_fault, faults_now);
-    const uint64_t pages = std::min(std::max(faults_before, faults_now - first_fault), bytes / kPage);
+    const uint64_t pages =
+        std::min(std::max(faults_before, faults_now - first_fault), bytes / kPage);
     cost = static_cast<Time>(bytes / kMiB) * kForkPerMiB + static_cast<Time>(pages) * kFault;
   }
 

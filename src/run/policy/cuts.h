@@ -61,8 +61,8 @@ class CutTimer {
     return std::max({due_since_ + lazy_gap(round_trip), lingers_until_, spared_until_});
   }
   // The batch is due, but nobody waits for it. Whether it stays open for a moment longer, because
-  // the boundary would cost a busy process a dear checkpoint: a JVM of 130 MB copies pages for 30 ms
-  // after each. `dearest(least)` gives the highest such cost, or 0 if none is over `least`.
+  // the boundary would cost a busy process a dear checkpoint: a JVM of 130 MB copies pages for 30
+  // ms after each. `dearest(least)` gives the highest such cost, or 0 if none is over `least`.
   bool spares(Time now, bool is_awaited, auto dearest) {
     const Time open_for = now - due_since_;
     // The longer a batch is open, the likelier a guess in it goes stale, and the more is redone.
@@ -98,7 +98,7 @@ class CutTimer {
   static constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
   static constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
   static constexpr Time kLongestGapForFork = 1900 * kMillisecond;  // see longest_service()
-  static constexpr Time kLongestGapUnawaited = 4 * kSecond;          // see spares()
+  static constexpr Time kLongestGapUnawaited = 4 * kSecond;        // see spares()
   static constexpr Time kLongestLinger = kSecond, kLingerStep = 10 * kMillisecond;
 
   static constexpr Time kCalmAfterFailure = 5 * kSecond;

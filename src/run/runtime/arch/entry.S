@@ -199,10 +199,11 @@ FUNCTION(fast_exit_unmasked):
 FUNCTION(fast_exit_restored):
   jmp *%rcx
 
-// try_touch(address, to_write): false if it faults, or if signals are blocked and it cannot tell.
+// try_touch(address, to_write): false if it faults, or if faults are blocked and it cannot tell.
 FUNCTION(try_touch):
-  cmpb $0, %gs:THREAD_MASKED
-  jne try_touch_failed
+  mov %gs:THREAD_MASKED, %al
+  cmp %gs:THREAD_CATCHES_FAULTS, %al
+  ja try_touch_failed
   mov $1, %eax
   test %sil, %sil
   jnz 1f

@@ -94,6 +94,7 @@ void keep_thread_ids() {
 
 bool clone_into(Checkpoint& checkpoint) {
   AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
+  block_signals();
   Uninherited state;
   // Freezing looks at the pending signals, and may find one that forbids a clone.
   const bool is_frozen = freeze_other_threads();
@@ -252,6 +253,7 @@ Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost) {
 }
 
 long clone_for(pid_t& pid) {
+  AHEAD_CHECK(!thread().catches_faults);
   return sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &pid);
 }
 

@@ -48,7 +48,7 @@ Descriptor& descriptor(int fd) {
   static Descriptor none;
   if (fd >= 0 && fd < program().descriptor_end) return program().descriptors[fd];
   // It stands for every number beyond the table, so a change to it would reach them all.
-  AHEAD_CHECK(none == Descriptor{});
+  if (job().settings.checks_invariants) AHEAD_CHECK(none == Descriptor{});
   return none;
 }
 

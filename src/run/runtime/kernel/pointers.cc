@@ -63,13 +63,16 @@ bool can_catch_faults() {
   return !((program().ignored | pending) & kMemoryFaults);
 }
 
+bool catches_faults_now() {
+  const Thread& me = thread();
+  return (!me.masked || me.catches_faults) && !me.blocks_faults &&
+         !(program().ignored & kMemoryFaults);
+}
+
 // `theirs` is the side that is the program's. While faults can come as they are, this takes no
 // system call.
 bool copy_steadily(void* to, const void* from, std::span<const char> theirs) {
-  const Thread& me = thread();
-  if (!me.masked && !me.blocks_faults && !(program().ignored & kMemoryFaults) &&
-      try_copy(as_word(to), from, theirs.size()))
-    return true;
+  if (catches_faults_now() && try_copy(as_word(to), from, theirs.size())) return true;
   return usable_bytes(theirs.data(), theirs.size(), to == theirs.data()) == theirs.size() &&
          try_using(theirs, [&] { memcpy(to, from, theirs.size()); });
 }
@@ -124,12 +127,13 @@ long UserBuffer::fit(uint64_t wanted) {
 bool try_using(std::span<const char> bytes, void (*use)(const void*), const void* argument) {
   if (cannot_go(bytes) || !can_catch_faults()) return use(argument), true;
   auto& trying = thread().trying;
-  block_signals();
-  set_signal_mask(~kMemoryFaults);
+  block_signals_but_faults();
+  const bool must_unblock = !catches_faults_now();
+  if (must_unblock) block_signals(), set_signal_mask(~kMemoryFaults);
   trying.bytes = bytes;
   const bool is_done = try_calling(use, argument, &trying.stack);
   trying.bytes = {};
-  set_signal_mask(kAllSignals);
+  if (must_unblock) set_signal_mask(kAllSignals);
   return is_done;
 }
 

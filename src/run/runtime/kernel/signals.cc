@@ -11,6 +11,7 @@
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/stall.h"
+#include "run/runtime/kernel/unlogged_stores.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 
@@ -222,6 +223,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
     me.in_hand = nullptr;
     return;
   }
+  const UnloggedStores unlogged;
   // The program must not be able to tell, so whatever we were doing just goes on afterwards.
   if (is_default_stop(signal)) {
     stop_by_signal(signal);
@@ -241,6 +243,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
   me.restarts = me.program->actions[signal].flags & SA_RESTART;
   if (!std::exchange(me.masked, true)) me.fast_frame.mask = frame->mask;
   frame->mask = kAllSignals;
+  me.catches_faults = false;
   const auto* at = reinterpret_cast<const char*>((*frame)[REG_RIP]);
   if (at >= guarded_syscall_start && at <= guarded_syscall_instruction) {
     (*frame)[REG_RIP] = reinterpret_cast<greg_t>(guarded_syscall_cancel);
@@ -557,7 +560,7 @@ void unlock_program() {
 
 static void enter(Frame& frame) {
   Thread& me = thread();
-  me.interrupted = me.cautious = false;
+  me.interrupted = me.cautious = me.catches_faults = me.may_catch_faults = false;
   me.frame = &frame;
   lock_program();
 }

@@ -38,11 +38,19 @@ class TimeOnMount {
   const Time start_ = read_clock();
 };
 
+// Frequent calls that copy to or from the program's memory, and start no process or program.
+constexpr bool only_moves_bytes(long call) {
+  return call == SYS_read || call == SYS_write || call == SYS_pread64 || call == SYS_pwrite64 ||
+         call == SYS_writev || call == SYS_newfstatat || call == SYS_fstat || call == SYS_statx ||
+         call == SYS_getdents64 || call == SYS_readlink || call == SYS_fcntl || call == SYS_openat;
+}
+
 // A call may yield from here until Stall::may_yield is cleared.
 inline void begin_call(const SyscallArgs& call) {
   Stall& state = thread().stall;
-  state.subject = {.call = call.number};
-  std::copy_n(call.arguments, std::size(state.subject.arguments), state.subject.arguments);
+  const long* a = call.arguments;
+  state.subject = {.call = call.number, .arguments = {a[0], a[1], a[2], a[3], a[4]}};
+  thread().may_catch_faults = only_moves_bytes(call.number);
   state.may_yield = true;
   state.effects_before = actor().effects;
 }

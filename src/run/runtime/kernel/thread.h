@@ -93,6 +93,9 @@ struct Thread {
   Program* program;
   void (*fast_entry)();
   bool masked;  // the fast path blocks signals only if it comes to need that
+  // It is `masked`, but for SIGSEGV and SIGBUS; and whether it may be: see
+  // block_signals_but_faults().
+  bool catches_faults, may_catch_faults;
   pid_t tid;
   Frame* frame;  // the program's; on the fast path, `fast_frame`, which has only a mask and %rsp
   // Where a rollback finds a signal that has been handed over and not logged yet: to the handler,
@@ -207,6 +210,7 @@ static_assert(offsetof(Thread, inside) == THREAD_INSIDE);
 static_assert(offsetof(Thread, interrupted) == THREAD_INTERRUPTED);
 static_assert(offsetof(Thread, fast_entry) == THREAD_FAST_ENTRY);
 static_assert(offsetof(Thread, masked) == THREAD_MASKED && offsetof(Thread, frame) == THREAD_FRAME);
+static_assert(offsetof(Thread, catches_faults) == THREAD_CATCHES_FAULTS);
 static_assert(offsetof(Thread, fast_frame.machine.gregs[REG_RSP]) == THREAD_FAST_STACK_POINTER);
 static_assert(offsetof(Thread, in_hand) == THREAD_IN_HAND && offsetof(Thread, tid) == THREAD_TID);
 static_assert(offsetof(Thread, awaited) == THREAD_AWAITED);
@@ -225,15 +229,34 @@ inline Thread& thread() {
   return *current;
 }
 
-// Before taking the job's lock, and before the frame's mask is used.
+// Returns the mask that the thread had.
+inline uint64_t add_to_signal_mask(uint64_t signals) {
+  Thread& me = thread();
+  uint64_t before;
+  sys(SYS_rt_sigprocmask, SIG_BLOCK, &signals, &before, sizeof signals);
+  me.masked = true;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  // The program's mask never has SIGSYS. A signal that was put off before the call has noted that
+  // mask itself, but a SIGSEGV just after the call has noted ours.
+  if (!(before & bit_of(SIGSYS))) me.frame->mask = before;
+  return before;
+}
+
+// Before a sleep or a fork, and before the frame's mask is used or the real one is changed.
 inline void block_signals() {
   Thread& me = thread();
+  if (std::exchange(me.catches_faults, false) || !me.masked) add_to_signal_mask(~uint64_t{0});
+}
+
+// Before taking the job's lock. A `read` or `stat` goes on to touch the program's memory, and with
+// faults blocked it would need three more system calls to do that safely (kernel/pointers.h). A
+// SIGSEGV that somebody sends meanwhile is put off, like any signal that comes before this.
+inline void block_signals_but_faults() {
+  Thread& me = thread();
   if (me.masked) return;
-  const uint64_t all = ~uint64_t{0};
-  uint64_t before;
-  sys(SYS_rt_sigprocmask, SIG_SETMASK, &all, &before, sizeof all);
-  if (!me.masked) me.frame->mask = before;  // else a signal came first, and has noted it
-  me.masked = true;
+  if (!me.may_catch_faults) return block_signals();
+  me.catches_faults = true;  // first, since a signal that is put off clears it
+  if (add_to_signal_mask(~kMemoryFaults) & kMemoryFaults) block_signals();
 }
 
 // Room for `count` items until the call ends; empty if that is too many. There is one such room.

@@ -16,7 +16,7 @@ inline namespace in_runtime {
 class HOLDS_JOB_LOCK JobLock {
  public:
   JobLock() ACQUIRES_JOB_LOCK {
-    block_signals();
+    block_signals_but_faults();
     job().journal.touch_tail();
     if (!job().lock.spin_to_acquire(program().real_pid)) sleep_for_lock();
     set_holding(true);

@@ -219,13 +219,7 @@ extern "C" [[gnu::used]] long handle_fast_call(const SyscallArgs* call) {
   if (!is_fast_call(call->number)) return kRestart;
   if (const std::optional<long> result = try_lock_free_stat(*call)) return *result;
   enter_runtime_fast();
-  // A thread that is cancelled while it blocks must be unwound from the program's own code.
-  const bool transfers =
-      call->number == SYS_read || call->number == SYS_write || call->number == SYS_writev;
-  const bool may_be_cancelled =
-      program().is_threaded() &&
-      (call->number == SYS_wait4 || (transfers && !is_file(static_cast<int>(call->arguments[0]))));
-  const long result = may_be_cancelled ? kRestart : dispatch(*call);
+  const long result = dispatch(*call);
   Thread& me = thread();
   // As in leave_runtime(): the signal for this may have come as the call woke, and been used up.
   if (me.masked) remind_if_needed();

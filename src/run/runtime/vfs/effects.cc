@@ -234,7 +234,7 @@ void free_local_room() {
 
 bool share_has_room() {
   const struct statfs& space = job().space;
-  return read_clock() >= job().writes_refused_until && !job().is_near_quota &&
+  return !were_writes_refused_lately() && !job().is_near_quota &&
          space.f_bavail * space.f_bsize >= kDiskReserveBytes + kShareRoomMargin;
 }
 

@@ -65,6 +65,9 @@ long with_all_room(auto call) {
   return result == -ENOSPC || result == -EDQUOT ? (free_local_room(), call()) : result;
 }
 
+inline bool were_writes_refused_lately() {
+  return job().writes_refused_until != 0 && read_clock() < job().writes_refused_until;
+}
 // Whether the servers are known to have so much room that a write will not be refused for want of
 // it.
 bool share_has_room() REQUIRES_JOB_LOCK;

@@ -85,7 +85,7 @@ long take_refusal(const Mutation& mutation) REQUIRES_JOB_LOCK {
 // verdict. take_refusal() is not enough: `cp -r` makes its folders anew after the rollback, with
 // other numbers, so it never repeats the very change that was refused, and would fail for ever.
 long wait_if_short_of_room() REQUIRES_JOB_LOCK {
-  if (thread().cautious || read_clock() >= job().writes_refused_until) return 0;
+  if (thread().cautious || !were_writes_refused_lately()) return 0;
   if (actor().speculative()) return need_progress("a change that was refused");
   thread().cautious = true;
   actor().expire_checkpoint();
@@ -177,7 +177,7 @@ long prepare(Mutation& mutation) REQUIRES_JOB_LOCK {
     thread().is_worth_a_new_walk |= refusal == -ESTALE;
     return refusal;
   }
-  if (job().writes_refused_until && may_take_room(mutation)) AHEAD_PASS(wait_if_short_of_room());
+  if (may_take_room(mutation)) AHEAD_PASS(wait_if_short_of_room());
   if (mutation.changes_bytes())
     AHEAD_PASS(await_long_write(mutation.ino) ?: admit_change_of_pages(mutation.ino));
   if (mutation.verb != Verb::create) return 0;
@@ -416,7 +416,7 @@ long record_open_write(ClaimedFile& file, ByteRun pages) {
   const Mutation write = part_from(pages.start);
   auto& refusal = actor().refusal;
   if (refusal.error != 0 && refusal.key == refusal_key(write)) return refusal = {}, kUseMount;
-  if (read_clock() < job().writes_refused_until || holds_local_locks()) return kUseMount;
+  if (were_writes_refused_lately() || holds_local_locks()) return kUseMount;
   AHEAD_PASS(await_long_write(file.ino));
   TrustingView view;
   Plan planned;

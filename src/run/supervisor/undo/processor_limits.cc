@@ -7,8 +7,8 @@
 namespace ahead::run {
 namespace {
 
-// The kernel's clocks of a process: CPUCLOCK_PROF, which it compares with RLIMIT_CPU and which moves
-// in ticks, and the exact CPUCLOCK_SCHED.
+// The kernel's clocks of a process: CPUCLOCK_PROF, which it compares with RLIMIT_CPU and which
+// moves in ticks, and the exact CPUCLOCK_SCHED.
 constexpr unsigned kProfilingClock = 0, kSchedulersClock = 2;
 
 Time time_of(pid_t real_pid, unsigned clock = kProfilingClock) {
