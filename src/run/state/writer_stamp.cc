@@ -80,7 +80,10 @@ bool WriterStamp::observe(Process& observer, Key fact) {
   const bool others = others_at_ > std::max(confirmed, known);
   bool depends = lost_track || (others && !other_);
   bool needs_checkpoint = depends;
-  for (const Process* one : {process, others ? other_ : nullptr}) {
+  // awk reads a write of 32 KiB in eight calls, and passes each part on. If that write is undone,
+  // the edge of the first call takes awk back, so the rest need neither an edge nor a checkpoint.
+  const bool has_edge = fact == 0 && known > at_;
+  for (const Process* one : {has_edge ? nullptr : process, others ? other_ : nullptr}) {
     if (!one || !one->speculative() || one->shares_fate_of(observer) || !is_anything_in_doubt())
       continue;
     depends = true;

@@ -37,6 +37,7 @@ class History {
   void see(size_t who, size_t effect) {
     auto& [maker, stamp] = effects_[effect];
     while (!stamp.observe(*processes_[who])) take_checkpoint(who);
+    sightings_.push_back({who, effect, job().journal.tick()});
     if (maker != who) heard_of_[who].insert(heard_of_[maker].begin(), heard_of_[maker].end());
   }
 
@@ -54,10 +55,32 @@ class History {
     return false;
   }
 
+  // Whether some wrong guess would undo an effect, and leave a process that has seen it.
+  bool misses_dependent() const {
+    for (const auto& [guesser, at] : guesses_) {
+      Dependents dependents = all_dependents();
+      dependents.fail(ProcessId{guesser}, at);
+      const auto is_undone = [&](size_t who, Position step) {
+        const auto rewind = dependents.rewinds().find(ProcessId{who});
+        return rewind != dependents.rewinds().end() && rewind->second <= step;
+      };
+      for (const Sighting& one : sightings_) {
+        const auto& [maker, stamp] = effects_[one.effect];
+        if (is_undone(maker, stamp.at()) && !is_undone(one.who, one.at)) return true;
+      }
+    }
+    return false;
+  }
+
   size_t checkpoints_of(size_t who) const { return processes_[who]->checkpoints_taken; }
   size_t effects() const { return effects_.size(); }
 
  private:
+  struct Sighting {
+    size_t who, effect;
+    Position at;
+  };
+
   void take_checkpoint(size_t who) {
     processes_[who]->add_checkpoint(Checkpoint::Form::clone, 0).pid = 1;
   }
@@ -85,6 +108,7 @@ class History {
   std::vector<std::set<Position>> heard_of_;
   std::deque<std::pair<size_t, WriterStamp>> effects_;
   std::vector<std::pair<size_t, Position>> guesses_;
+  std::vector<Sighting> sightings_;
 };
 
 using WriterStampTest = MappedJob;
@@ -102,7 +126,20 @@ TEST_F(WriterStampTest, TheReaderOfAPipelineKeepsItsCheckpoint) {
   EXPECT_FALSE(history.has_bystander());
 }
 
-TEST_F(WriterStampTest, NoWrongGuessRollsBackAProcessThatHasNotHeardOfIt) {
+TEST_F(WriterStampTest, AFilterThatReadsOneWriteInPartsTakesOneCheckpoint) {
+  constexpr size_t kSource = 0, kFilter = 1, kSink = 2;
+  History history(3);
+  history.guess(kSource);
+  const size_t write = history.make_effect(kSource);
+  for (int part = 0; part < 8; part++) {
+    history.see(kFilter, write);
+    history.see(kSink, history.make_effect(kFilter));
+  }
+  EXPECT_EQ(history.checkpoints_of(kFilter), 1u);
+  EXPECT_FALSE(history.misses_dependent());
+}
+
+TEST_F(WriterStampTest, AWrongGuessRollsBackItsDependentsAndNoProcessThatHasNotHeardOfIt) {
   for (uint32_t seed = 0; seed < 20'000; seed++) {
     std::mt19937 random(seed);
     History history(3);
@@ -119,6 +156,7 @@ TEST_F(WriterStampTest, NoWrongGuessRollsBackAProcessThatHasNotHeardOfIt) {
       }
     }
     ASSERT_FALSE(history.has_bystander()) << "seed " << seed;
+    ASSERT_FALSE(history.misses_dependent()) << "seed " << seed;
   }
 }
 

@@ -42,8 +42,12 @@ Process* busy_writer(const Pipe& pipe) {
   Process* writer = write ? write->maker() : nullptr;
   const bool busy = writer && writer != &actor() && writer->state == Process::State::running &&
                     !writer->asleep && writer->checkpoints_taken > 1 && writer->may_guess() &&
-                    writer->guessing && write->at() > writer->checkpoint->at;
-  return busy && has_policy(Policy::hang_back) ? writer : nullptr;
+                    write->at() > writer->checkpoint->at;
+  // A filter in the middle of a pipeline guesses nothing, but each read depends on its source.
+  const bool goes_on_depending =
+      busy && (writer->guessing || (writer->last_pipe_read && writer->last_pipe_read != &pipe &&
+                                    writer->checkpoint->last_dependency > job().journal.confirmed));
+  return goes_on_depending && has_policy(Policy::hang_back) ? writer : nullptr;
 }
 
 // Hearing from a reader costs both a checkpoint, so a writer that may block does it seldom. It
