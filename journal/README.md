@@ -153,6 +153,7 @@ three entries below are the place to start.
 | [access-lists](access-lists.md) | How does a list of any length reach a client whose inodes have a fixed size, and one that has never heard of lists? |
 | [walls](walls.md) | What may a user do with an inode number, a hash or a guess? |
 | [credentials](credentials.md) | Why are there two authorities, and how is a user revoked? |
+| [renewals](renewals.md) | How does a daemon renew its certificate when no server has the authority? |
 
 ## Finding out whether it works
 

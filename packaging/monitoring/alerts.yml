@@ -129,3 +129,10 @@ groups:
         annotations:
           summary: "The standby is over a minute behind, so the loss of the main site would lose that much."
           action: "`ahead standby status` says what it waits for."
+      - alert: AheadCertificateEndsSoon
+        expr: max by (serial) (ahead_certificate_end_seconds) - time() < 30 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Certificate {{ $labels.serial }} is in use, and ends within 30 days."
+          action: "`ahead user list` says whose it is. Issue another, or see why its daemon does not renew it."

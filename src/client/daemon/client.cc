@@ -14,6 +14,7 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "base/private_folder.h"
+#include "client/daemon/certificate_renewal.h"
 #include "client/daemon/job_server.h"
 #include "fs/blocks.h"
 #include "fs/cached_xattrs.h"
@@ -50,6 +51,7 @@ class Daemon final : public Client {
         temp_recovery_(config.guest.has_value(),
                        [this](StreamId stream, VolumeId volume) { return fence(stream, volume); }),
         jobs_(io_, engine_, config, temp_recovery_),
+        renewal_(io_, engine_, std::filesystem::absolute(config.credentials)),
         thread_([this] {
           pthread_setname_np(pthread_self(), "ahead-engine");
           const auto keep_running = asio::make_work_guard(io_);
@@ -63,8 +65,9 @@ class Daemon final : public Client {
     thread_.join();
   }
 
-  Status connect() {
+  Status connect(bool renews) {
     AHEAD_TRY(take_number(streams_));
+    if (renews) asio::post(io_, [this] { renewal_.keep_renewing(); });
     return call<Status>([&](auto done) {
       engine_.await_checked_cache([this, done] { done(jobs_.listen(folder_)); });
     });
@@ -541,6 +544,7 @@ class Daemon final : public Client {
   Engine engine_;
   TempRecovery temp_recovery_;
   JobServer jobs_;
+  CertificateRenewal renewal_;
   Numbers inos_, streams_;
   std::thread thread_;
 };
@@ -568,7 +572,7 @@ Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
   AHEAD_TRY(cache);
   AHEAD_TRY((*cache)->name_this_run());
   auto daemon = std::make_unique<Daemon>(config, std::move(*folder), *tls, std::move(*cache));
-  AHEAD_TRY(daemon->connect());
+  AHEAD_TRY(daemon->connect(!config.guest || config.guest->uid == 0));
   return std::unique_ptr<Client>(std::move(daemon));
 }
 

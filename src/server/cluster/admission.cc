@@ -76,10 +76,12 @@ Admission judge_return(const PeerView& view, bool wait_for_all) {
   }
   if (!wait_for_all) return {resume};
   if (silent.empty()) return take_turn(view);
-  return {wait, concat("it needs server ", silent,
-                       " to tell that its disk is not old; if you know that the disk was not "
-                       "rolled back, create the file '",
-                       kVouchFile, "' in server ", view.self.id, "'s data folder")};
+  return {wait,
+          concat("it needs server ", silent,
+                 " to tell that its disk is not old; if you know that the disk was not "
+                 "rolled back, run `ahead cluster vouch`, or create the file '",
+                 kVouchFile, "' in server ", view.self.id, "'s data folder"),
+          true};
 }
 
 Admission judge_founding(const PeerView& view, bool runs_member) {

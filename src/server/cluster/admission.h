@@ -16,6 +16,7 @@ struct Admission {
 
   Verdict verdict{};
   std::string reason;  // to wait or to rejoin
+  bool asks_to_be_vouched_for = false;
 };
 
 // For a server whose disk shows no sign of being old. Without `wait_for_all`, that is taken as

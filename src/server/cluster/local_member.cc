@@ -1,5 +1,6 @@
 #include "server/cluster/local_member.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <random>
@@ -128,13 +129,21 @@ Status LocalMember::check_founding() {
 }
 
 Status LocalMember::consult_peers(std::stop_token stop) {
+  // The operator's word is for this one start.
+  const absl::Cleanup forget_word = [this] {
+    context_.peers.publish(
+        [](Report& self) { self.asks_to_be_vouched_for = self.is_vouched_for = false; });
+  };
   do {
     const PeerView view = context_.peers.view();
     AHEAD_TRY(check_founding());
     if (!founding_ && !doubt_.empty()) return {};
-    const bool wait_for_all = context_.config.wait_for_all && !exists(in_data(kVouchFile));
+    const bool wait_for_all =
+        context_.config.wait_for_all && !view.self.is_vouched_for && !exists(in_data(kVouchFile));
     const Admission admission = founding_ ? judge_founding(view, context_.config.runs_member())
                                           : judge_return(view, wait_for_all);
+    context_.peers.publish(
+        [&](Report& self) { self.asks_to_be_vouched_for = admission.asks_to_be_vouched_for; });
     if (admission.verdict == Admission::Verdict::rejoin) {
       end_founding();
       doubt_ = admission.reason;

@@ -164,6 +164,14 @@ struct Node::Parts {
     if (!options.slumbers) return Error{EINVAL, "that is for the group's own log"};
     return encode(options.slumbers(ask));
   }
+  Result<std::string> serve(const Vouch&) {
+    bool was_asking = false;
+    peers.publish(
+        [&](Report& self) { self.is_vouched_for |= was_asking = self.asks_to_be_vouched_for; });
+    if (!was_asking) return Error{EINVAL, concat("server ", config.id, " is not waiting for that")};
+    log_warning("taking the operator's word that this disk is the latest");
+    return encode(Nothing{});
+  }
   Result<std::string> serve(const auto&) {
     return Error{EINVAL, "that is for the control address"};
   }

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "server/frontend/auditing.h"
+#include "server/frontend/ending_certificates.h"
 #include "server/log/stages.h"
 #include "server/sequencer/corrections.h"
 #include "wire/protocol/steps.h"
@@ -274,7 +275,11 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   if (const auto* ping = std::get_if<Ping>(&message)) {
     pong(*ping);
   } else if (const auto* hello = std::get_if<Hello>(&message)) {
+    note_certificate(peer());
     return greet(*hello, std::move(ticket));
+  } else if (const auto* renewal = std::get_if<Request>(&message);
+             renewal && std::holds_alternative<RenewCertificate>(renewal->question)) {
+    send(encode(ToClient{renew_certificate(*services_.tls, *connection_, renewal->id)}));
   } else if (auto* asked = std::get_if<Request>(&message);
              asked && !sequencer_ && any_server_answers(asked->question)) {
     return queue_fetch(std::move(*asked), std::move(ticket));

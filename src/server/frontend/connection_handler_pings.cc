@@ -1,10 +1,12 @@
 // How a client finds out which server is the sequencer.
 #include "server/frontend/connection_handler.h"
+#include "server/frontend/ending_certificates.h"
 #include "wire/net/congestion.h"
 
 namespace ahead::server {
 
 void ConnectionHandler::pong(const Ping& ping, Time held) {
+  note_certificate(peer());
   awaiting_news_.reset();
   if (!ping.writ.empty() && !std::exchange(has_shown_writ_, true))
     services_.directory.hear_of_later_site(ping.writ);

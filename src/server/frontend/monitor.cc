@@ -5,6 +5,7 @@
 #include <asio/write.hpp>
 
 #include "base/log.h"
+#include "server/frontend/ending_certificates.h"
 #include "server/log/stages.h"
 #include "server/log/sync_time.h"
 #include "wire/net/acceptor.h"
@@ -224,7 +225,8 @@ std::string Monitor::metrics(const Services& services) {
   if (const auto cut = services.directory.at_standby(VolumeId::root))
     text += describe_standby(cut->time);
   return text + describe_volumes(services.directory.hosted()) +
-         describe_table(*services.directory.table()) + describe_stages();
+         describe_table(*services.directory.table()) + describe_stages() +
+         describe_ending_certificates(*services.tls);
 }
 
 }  // namespace ahead::server

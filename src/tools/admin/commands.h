@@ -21,5 +21,6 @@ std::vector<Command> snapshot_commands();
 std::vector<Command> standby_commands();
 std::vector<Command> user_commands();
 std::vector<Command> volume_commands();
+std::vector<Command> vouch_commands();
 
 }  // namespace ahead::tools

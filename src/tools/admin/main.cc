@@ -39,6 +39,7 @@ int main(int argc, char** argv) {
   program.add(setup_commands());
   program.add(doctor_commands());
   program.add(cluster_commands());
+  program.add(vouch_commands());
   program.add(load_commands());
   program.add(volume_commands());
   program.add(reserve_commands());

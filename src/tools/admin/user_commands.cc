@@ -84,7 +84,7 @@ class Revocations {
 void warn_of_other_identities(const std::vector<Issued>& issued, const Revocations& revoked,
                               const std::string& name, const Grant& grant) {
   for (const Issued& one : issued) {
-    if (one.name != name || revoked.cover(one) || one.expires < wall_time().count()) continue;
+    if (one.name != name || revoked.cover(one) || one.has_surely_expired()) continue;
     if (one.grant.format() == grant.format()) continue;
     const auto serial = static_cast<uint64_t>(one.serial);
     std::cerr << name << " can still act as " << one.grant.format()
@@ -221,8 +221,7 @@ std::set<uint32_t> uids_to_bar(const std::string& name, const std::vector<Issued
   std::erase_if(uids, std::not_fn(is_a_persons));
   for (const Issued& one : all) {
     const uint32_t uid = one.grant.user.uid;
-    if (one.name == name || one.revoked || one.expires < wall_time().count() || !uids.erase(uid))
-      continue;
+    if (one.name == name || one.revoked || one.has_surely_expired() || !uids.erase(uid)) continue;
     std::cerr << one.name << " has uid " << uid << " too, so shared hosts may still act for it. To "
               << "end that, revoke " << name_of_uid(uid) << ".\n";
   }
@@ -378,7 +377,8 @@ Status list(const Arguments& arguments) {
     std::cout << std::left << std::setw(17) << one.name + " " << static_cast<uint64_t>(one.serial)
               << "  " << std::setw(18)
               << (revoked.cover(one) ? "revoked" : "until " + format_date(one.expires))
-              << one.grant.format() << "\n";
+              << one.grant.format()
+              << (revoked.cover(one) || one.has_fixed_term ? "" : "  (or as renewed)") << "\n";
   }
   return {};
 }
@@ -409,7 +409,7 @@ std::vector<Command> user_commands() {
          "the servers look up the groups"},
         {"--backup",
          "For `ahead backup`, and no user: they can read everything, and change nothing"},
-        {"--days N", "How long they are valid", "730"},
+        {"--days N", "How long they are valid; with 730 or more, the daemon renews them", "730"},
         {"--out FOLDER", "Where to write them; by default, ./NAME"},
         briefly},
        add_user},
@@ -441,7 +441,7 @@ std::vector<Command> user_commands() {
         {"--root", "Let its root be root on the share, and not nobody"},
         {"--local-users", "Take its word for the groups of users whom the servers do not know"},
         {"--gateway", "It serves the share to other machines over NFS, with ahead-gateway"},
-        {"--days N", "How long they are valid", "730"},
+        {"--days N", "How long they are valid; with 730 or more, the daemon renews them", "730"},
         {"--out FOLDER", "Where to write them; by default, ./NAME"},
         briefly},
        add_host},

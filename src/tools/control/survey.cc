@@ -124,6 +124,26 @@ Result<Membership> Survey::change(const R& request, ServerId shunned) {
   return why;
 }
 
+// Only to those that were asking when the operator was shown them.
+Status Survey::vouch(Clock::duration patience) {
+  std::vector<std::string> asking;
+  for (const Member& member : membership_.members) {
+    const Report* const report = find(member.id);
+    if (report && report->asks_to_be_vouched_for) asking.push_back(member.address);
+  }
+  // One that no longer asks may have started meanwhile.
+  for (const auto& answer : caller_->ask_all(asking, Vouch{}, 10s)) {
+    if (!answer && answer.error().code != EINVAL) return answer.error();
+  }
+  for (const auto end = Clock::now() + patience; Clock::now() < end;
+       std::this_thread::sleep_for(100ms)) {
+    AHEAD_TRY(refresh());
+    if (std::ranges::any_of(reports_, [](const auto& one) { return one.second.leading; }))
+      return {};
+  }
+  return Error{ETIMEDOUT, "it has no sequencer yet: see `ahead cluster status`"};
+}
+
 Result<Membership> Survey::add(const std::string& peer_address, ServerId least_id) {
   return change(AddServer{peer_address, least_id}, 0);
 }

@@ -33,6 +33,9 @@ class Survey {
   // so this asks again for a moment, until each server with a store has got that far.
   Result<server::Position> let_followers_reach_head();
 
+  // Gives the operator's word to each server that asks for it, until the group has a sequencer.
+  Status vouch(Clock::duration patience);
+
   // These return the new membership. They keep trying for a while, since an election may be on.
   Result<Membership> add(const std::string& peer_address, ServerId least_id);
   Result<Membership> remove(ServerId id, bool is_foreign);

@@ -11,13 +11,14 @@
 #include "base/fd.h"
 #include "base/log.h"
 #include "wire/trust/authority.h"
-#include "wire/trust/x509.h"
+#include "wire/trust/renewal.h"
 
 namespace ahead::inline wire {
 namespace {
 
 // Refusing a revoked peer inside the handshake sends it an alert that says so.
 int refuse_revoked(int valid, X509_STORE_CTX* check) {
+  valid = accept_renewed(valid, check);
   // OpenSSL checks the dates after the signature, so an expired certificate's name can be believed.
   const bool genuine = valid || X509_STORE_CTX_get_error(check) == X509_V_ERR_CERT_HAS_EXPIRED;
   if (!genuine || X509_STORE_CTX_get_error_depth(check) > 0) return valid;
@@ -41,20 +42,21 @@ Result<std::shared_ptr<Tls>> Tls::create(const Credentials& credentials) {
   AHEAD_TRY(certificate);
   auto key = parse_key(credentials.key);
   AHEAD_TRY(key);
-  auto issuers = parse_chain(credentials.issuer);
-  AHEAD_TRY(issuers);
+  const Chain others = parse_chain(credentials.issuer + credentials.renewal);
   auto store = trust_store(credentials);
   AHEAD_TRY(store);
 
   std::shared_ptr<Tls> tls(new Tls);
   tls->self_ = *self;
   tls->newest_certificate_ =
-      credentials.issuer.empty() ? credentials.certificate : credentials.issuer;
+      (credentials.issuer.empty() ? credentials.certificate : credentials.issuer) +
+      credentials.renewal;
+  tls->credentials_ = credentials;
   const auto authority = parse_certificate(credentials.servers_authority);
   AHEAD_TRY(authority);
   tls->authority_ = concat(std::hex, X509_subject_name_hash(authority->get()));
   SSL_CTX* context = tls->context_ = SSL_CTX_new(TLS_method());
-  if (SSL_CTX_use_cert_and_key(context, certificate->get(), key->get(), issuers->get(), 1) != 1) {
+  if (SSL_CTX_use_cert_and_key(context, certificate->get(), key->get(), others.get(), 1) != 1) {
     return openssl_error(EINVAL, "the key does not fit the certificate");
   }
   SSL_CTX_set_app_data(context, tls.get());
@@ -97,7 +99,7 @@ std::shared_ptr<const Tls> Tls::renewed() const {
   const std::lock_guard lock(renewal_mutex_);
   if (credentials_folder_.empty()) return nullptr;
   const auto found = Credentials::load(credentials_folder_);
-  if (!found || found->certificate == newest_certificate_) return renewed_;
+  if (!found || found->certificate + found->renewal == newest_certificate_) return renewed_;
   const auto own =
       self_.host ? issue_proxy(*found, (renewed_ ? renewed_->self_ : self_).user) : found;
   const auto tls = own ? create(*own) : own.error();
@@ -105,7 +107,7 @@ std::shared_ptr<const Tls> Tls::renewed() const {
       (*tls)->self_.role != self_.role) {
     return renewed_;
   }
-  newest_certificate_ = found->certificate;
+  newest_certificate_ = found->certificate + found->renewal;
   return renewed_ = *tls;
 }
 
@@ -113,10 +115,14 @@ Status Tls::replace_proxy(const Credentials& proxy) {
   const auto tls = create(proxy);
   AHEAD_TRY(tls);
   const std::lock_guard lock(renewal_mutex_);
-  newest_certificate_ = proxy.issuer;
+  newest_certificate_ = proxy.issuer + proxy.renewal;
   renewed_ = *tls;
   proxies_++;
   return {};
+}
+
+Result<std::string> Tls::renew(const Principal& peer) const {
+  return issue_renewal(credentials_, peer);
 }
 
 void Tls::revoke(Serial serial) {

@@ -45,6 +45,9 @@ class Tls {
   // Null unless there has been such a renewal.
   std::shared_ptr<const Tls> renewed() const;
 
+  // For a server: see issue_renewal().
+  Result<std::string> renew(const Principal& peer) const;
+
   ssl_ctx_st* context() const { return context_; }
 
  private:
@@ -52,6 +55,7 @@ class Tls {
 
   ssl_ctx_st* context_ = nullptr;
   Principal self_;
+  Credentials credentials_;
   mutable std::mutex mutex_;
   std::set<Serial> revoked_;
   std::map<std::string, Generation> generations_;
@@ -61,7 +65,7 @@ class Tls {
 
   mutable std::mutex renewal_mutex_;
   std::string credentials_folder_;
-  mutable std::string newest_certificate_;
+  mutable std::string newest_certificate_;  // with its renewal
   mutable std::shared_ptr<const Tls> renewed_;
   std::atomic<uint64_t> proxies_ = 0;
 };

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "wire/net/address.h"
 #include "wire/net/own_revocation.h"
+#include "wire/trust/renewal.h"
 
 namespace ahead::inline wire {
 namespace {
@@ -97,8 +98,11 @@ Result<std::optional<Principal>> TlsSession::handshake() {
     AHEAD_TRY(diagnose(outcome));
     return std::optional<Principal>();
   }
-  auto peer = principal_of(SSL_get0_verified_chain(ssl_.get()));
+  const STACK_OF(X509)* const chain = SSL_get0_verified_chain(ssl_.get());
+  auto peer = principal_of(chain);
   AHEAD_TRY(peer);
+  peer->expires = expiry_of(chain, SSL_get_peer_cert_chain(ssl_.get()),
+                            SSL_CTX_get_cert_store(SSL_get_SSL_CTX(ssl_.get())));
   if (!SSL_is_server(ssl_.get()) && !peer->is_server()) return Error{EACCES, "it is not a server"};
   return std::optional(std::move(*peer));
 }

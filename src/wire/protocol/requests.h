@@ -264,6 +264,12 @@ struct ReportReads {
   AHEAD_ADDED_FIELDS(reader)
 };
 
+// Answered with Reply::certificate_renewal, or EALREADY: see wire/trust/renewal.h.
+struct RenewCertificate {
+  AHEAD_FIELDS()
+};
+inline constexpr uint32_t kRenewalsVersion = 13;
+
 // The answer shows everything that was saved before the request arrived. Requests are answered in
 // any order, and may see batches that were sent after them. The session then watches what it was
 // told about.
@@ -274,7 +280,7 @@ struct Request {
                    ListRevocations, ReportReads, ManageVolumes, ListQuotas, SetQuota, CountUsage,
                    CorrectUsage, ListSnapshots, CreateSnapshot, DeleteSnapshot, ScheduleSnapshots,
                    FetchVersions, FenceStream, FetchOutline, TellHostRoll, TellOfCloses,
-                   ReportLosses, ListLosses, LockSnapshot>;
+                   ReportLosses, ListLosses, LockSnapshot, RenewCertificate>;
 
   uint64_t id = 0;
   Question question;
@@ -327,12 +333,13 @@ struct Reply {
   // name then, or else with its own number as the folder.
   std::vector<ClosedFile> closes;
   std::vector<Losses> losses;
+  std::string certificate_renewal;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
   AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions,
                      point, awaits_revocations, applied, outline, is_difference, xattr_names, rolls,
-                     closes, losses)
+                     closes, losses, certificate_renewal)
 };
 
 }  // namespace ahead::inline wire

@@ -14,7 +14,7 @@
 #include "base/fd.h"
 #include "base/log.h"
 #include "wire/trust/identity.h"
-#include "wire/trust/x509.h"
+#include "wire/trust/renewal.h"
 
 namespace ahead::inline wire {
 namespace {
@@ -258,6 +258,17 @@ Result<Credentials> Authority::issue_user(const std::string& name, const Grant& 
        .is_in_directory = grant.is_in_directory});
 }
 
+// Its key is thrown away, so nobody can connect with it.
+Result<std::string> issue_renewal(const Credentials& server, const Principal& holder) {
+  if (!is_due_for_renewal(holder)) return Error{EALREADY, "no renewal is due"};
+  const auto renewal = issue({}, {server.certificate, server.key},
+                             {.name = name_of_renewal(holder.serial),
+                              .description = "renewal",
+                              .lifetime = kRenewalLifetime});
+  AHEAD_TRY(renewal);
+  return renewal->certificate + server.certificate;
+}
+
 Result<Credentials> issue_proxy(const Credentials& host, const Identity& user) {
   auto issuer = parse_certificate(host.certificate);
   AHEAD_TRY(issuer);
@@ -271,7 +282,8 @@ Result<Credentials> issue_proxy(const Credentials& host, const Identity& user) {
                      key);
   AHEAD_TRY(proxy);
   X509* const x = proxy->get();
-  X509_set1_notAfter(x, X509_get0_notAfter(issuer->get()));
+  // It is worth nothing once its issuer has expired, which a renewal may put off.
+  X509_time_adj_ex(X509_getm_notAfter(x), kAuthorityLifetime.count(), 0, nullptr);
   // RFC 3820 wants the issuer's subject, and one common name more. With its type given, that is
   // not held to 64 characters.
   X509_set_subject_name(x, X509_get_subject_name(issuer->get()));
@@ -284,7 +296,7 @@ Result<Credentials> issue_proxy(const Credentials& host, const Identity& user) {
   X509_add1_ext_i2d(x, NID_proxyCertInfo, information.get(), 1, X509V3_ADD_DEFAULT);
   sign(*proxy, *issuer, *issuer_key);
   return Credentials{host.servers_authority, host.users_authority, to_pem(*proxy), to_pem(key),
-                     host.certificate};
+                     host.certificate,       host.renewal};
 }
 
 }  // namespace ahead::inline wire

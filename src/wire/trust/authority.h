@@ -55,6 +55,9 @@ class Authority {
 // The site that a writ names. EACCES unless the authority of `own` has issued it, for that share.
 Result<uint32_t> site_of_writ(Credentials own, const std::string& writ, uint64_t share);
 
+// For Credentials::renewal: see wire/trust/renewal.h. EALREADY unless one is due.
+Result<std::string> issue_renewal(const Credentials& server, const Principal& holder);
+
 // Credentials with which a shared host acts for one of its users. It needs no authority for that.
 Result<Credentials> issue_proxy(const Credentials& host, const Identity& user);
 

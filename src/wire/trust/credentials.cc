@@ -5,7 +5,7 @@
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
-#include "wire/trust/x509.h"
+#include "wire/trust/renewal.h"
 
 namespace ahead::inline wire {
 namespace {
@@ -32,6 +32,9 @@ Result<Credentials> Credentials::load(const std::string& folder) {
     std::erase(*pem, '\r');  // these texts are compared, and may have been through Windows
     credentials.*part.pem = std::move(*pem);
   }
+  auto renewal = read_file(folder + "/" + kRenewalFile);
+  if (!renewal && renewal.error().code != ENOENT) return renewal.error();
+  if (renewal) credentials.renewal = std::move(*renewal);
   return credentials;
 }
 
@@ -39,7 +42,7 @@ Status Credentials::save(const std::string& folder) const {
   AHEAD_TRY(make_folder(folder));
   for (const Part& part : kParts)
     AHEAD_TRY(replace_file(folder + "/" + part.file, this->*part.pem));
-  return {};
+  return renewal.empty() ? Status() : replace_file(folder + "/" + kRenewalFile, renewal);
 }
 
 Result<Principal> Credentials::holder() const {
@@ -47,15 +50,18 @@ Result<Principal> Credentials::holder() const {
   AHEAD_TRY(store);
   auto own = parse_certificate(certificate);
   AHEAD_TRY(own);
-  const auto issuers = parse_chain(issuer);
-  AHEAD_TRY(issuers);
+  const Chain others = parse_chain(issuer + renewal);
   const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
-  X509_STORE_CTX_init(check.get(), store->get(), own->get(), issuers->get());
+  X509_STORE_CTX_init(check.get(), store->get(), own->get(), others.get());
+  X509_STORE_CTX_set_verify_cb(check.get(), accept_renewed);
   if (X509_verify_cert(check.get()) != 1) {
     const char* reason = X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get()));
     return Error{EACCES, concat("these credentials are not valid: ", reason)};
   }
-  return principal_of(X509_STORE_CTX_get0_chain(check.get()));
+  const STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(check.get());
+  auto principal = principal_of(chain);
+  if (principal) principal->expires = expiry_of(chain, others.get(), store->get());
+  return principal;
 }
 
 Result<std::string> Credentials::revocation_list(const std::vector<Serial>& revoked) const {

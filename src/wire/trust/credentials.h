@@ -38,7 +38,8 @@ struct Principal {
   std::string name;
   Identity user;  // a server is root
   Serial serial{};
-  Time expires = 0;
+  Time expires = 0;           // with its renewal, if it has presented one
+  bool is_renewable = false;  // see wire/trust/renewal.h
   Generation generation = 0;
   // The servers' directory says what the user's groups are, and `user` does not.
   bool is_in_directory = false;
@@ -56,12 +57,14 @@ struct Credentials {
   static constexpr char kUsersAuthorityFile[] = "users-ca.pem";
   static constexpr char kCertificateFile[] = "cert.pem";
   static constexpr char kKeyFile[] = "key.pem";
+  static constexpr char kRenewalFile[] = "renewal.pem";  // a fifth, which the daemon writes
 
   std::string servers_authority;
   std::string users_authority;
   std::string certificate;
   std::string key;
-  std::string issuer;  // the host's certificate, if it signed this one; never on disk
+  std::string issuer;   // the host's certificate, if it signed this one; never on disk
+  std::string renewal;  // ignored unless it is for this certificate, or for `issuer`
 
   static Result<Credentials> load(const std::string& folder);
   // Creates `folder`, closed to other users.

@@ -15,7 +15,8 @@ namespace {
 
 std::string register_folder(const std::string& authority) { return authority + "/issued/"; }
 
-// One line: serial, name, identity, expiry, standing and, except from 0.1, generation.
+// One line: serial, name, identity, expiry, standing and, unless an earlier release wrote it,
+// generation and whether its term is fixed.
 Result<Issued> read_entry(const std::string& path) {
   const auto line = read_file(path);
   AHEAD_TRY(line);
@@ -23,7 +24,7 @@ Result<Issued> read_entry(const std::string& path) {
   uint64_t serial = 0;
   std::string identity, standing;
   std::istringstream(*line) >> serial >> issued.name >> identity >> issued.expires >> standing >>
-      issued.generation;
+      issued.generation >> issued.has_fixed_term;
   const auto grant = Grant::parse(identity);
   if (!grant || standing.empty()) return Error{EINVAL, path + " is malformed"};
   issued.grant = *grant;
@@ -55,6 +56,8 @@ Result<std::vector<std::string>> notes_in(const std::string& folder) {
 }
 
 }  // namespace
+
+bool Issued::has_surely_expired() const { return has_fixed_term && expires < wall_time().count(); }
 
 Status check_user_name(const std::string& name) {
   const auto is_allowed = [](unsigned char c) {
@@ -154,8 +157,8 @@ Result<Credentials> issue_and_register(const std::string& authority_folder, cons
   AHEAD_TRY(credentials);
   const auto holder = credentials->holder();
   AHEAD_TRY(holder);
-  AHEAD_TRY(write_to_register(authority_folder,
-                              {name, grant, holder->serial, holder->expires, false, *generation}));
+  AHEAD_TRY(write_to_register(authority_folder, {name, grant, holder->serial, holder->expires,
+                                                 false, *generation, !holder->is_renewable}));
   return credentials;
 }
 
@@ -180,10 +183,10 @@ Status write_to_register(const std::string& authority_folder, const Issued& issu
   const std::string folder = register_folder(authority_folder);
   const auto serial = static_cast<uint64_t>(issued.serial);
   AHEAD_TRY(make_folder(folder));
-  return replace_file(
-      concat(folder, serial),
-      concat(serial, " ", issued.name, " ", issued.grant.format(), " ", issued.expires,
-             issued.revoked ? " revoked " : " valid ", issued.generation, "\n"));
+  return replace_file(concat(folder, serial),
+                      concat(serial, " ", issued.name, " ", issued.grant.format(), " ",
+                             issued.expires, issued.revoked ? " revoked " : " valid ",
+                             issued.generation, " ", issued.has_fixed_term, "\n"));
 }
 
 }  // namespace ahead::inline wire

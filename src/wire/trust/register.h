@@ -20,6 +20,9 @@ struct Issued {
   Time expires = 0;
   bool revoked = false;
   Generation generation = 0;
+  bool has_fixed_term = false;  // if not, or if an earlier release issued it, it may be renewed
+
+  bool has_surely_expired() const;
 };
 
 // Loads the authority, issues, and registers the certificate before anybody can have it.

@@ -8,6 +8,7 @@
 
 #include "base/log.h"
 #include "wire/trust/identity.h"
+#include "wire/trust/renewal.h"
 
 namespace ahead::inline wire {
 namespace {
@@ -46,13 +47,23 @@ Result<Certificate> parse_certificate(const std::string& pem) {
 
 void free_chain(STACK_OF(X509) * chain) { sk_X509_pop_free(chain, X509_free); }
 
-Result<Chain> parse_chain(const std::string& pem) {
+Chain parse_chain(const std::string& pem) {
   Chain chain(sk_X509_new_null());
-  if (pem.empty()) return chain;
-  auto certificate = parse_certificate(pem);
-  AHEAD_TRY(certificate);
-  sk_X509_push(chain.get(), certificate->release());
+  const Bio text = reading(pem);
+  while (X509* const next = PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr))
+    sk_X509_push(chain.get(), next);
+  ERR_clear_error();
   return chain;
+}
+
+std::string common_name_of(const X509* certificate) {
+  return field(X509_get_subject_name(certificate), NID_commonName);
+}
+
+Time time_of(const ASN1_TIME* time) {
+  tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return ::timegm(&parts) * kSecond;
 }
 
 Result<PrivateKey> parse_key(const std::string& pem) {
@@ -94,11 +105,9 @@ static Result<Principal> subject_of(const X509* certificate) {
   const std::string issuer = field(X509_get_issuer_name(certificate), NID_commonName);
   uint64_t serial = 0;
   ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate));
-  tm expires{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expires);
   Principal principal{.name = field(subject, NID_commonName),
                       .serial = Serial{serial},
-                      .expires = ::timegm(&expires) * kSecond};
+                      .expires = time_of(X509_get0_notAfter(certificate))};
 
   if (issuer == kServersAuthorityName) {
     principal.role = Principal::Role::server;
@@ -112,6 +121,10 @@ static Result<Principal> subject_of(const X509* certificate) {
   if (issuer != kUsersAuthorityName || !user) return Error{EACCES, "the certificate names no user"};
   principal.role = Principal::Role::user;
   principal.user = *user;
+  // Each begins a day early, for slow clocks.
+  principal.is_renewable =
+      std::chrono::nanoseconds(principal.expires - time_of(X509_get0_notBefore(certificate))) >
+      kRenewalLifetime + std::chrono::hours(1);
   principal.is_in_directory = field(subject, NID_organizationalUnitName) == kDirectoryUnit;
   std::istringstream(field(subject, NID_generationQualifier)) >> principal.generation;
   return principal;

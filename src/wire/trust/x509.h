@@ -25,11 +25,14 @@ void free_chain(STACK_OF(X509) * chain);
 using Chain = Owned<STACK_OF(X509), free_chain>;
 
 Result<Certificate> parse_certificate(const std::string& pem);
-Result<Chain> parse_chain(const std::string& pem);  // of one certificate, or none
+Chain parse_chain(const std::string& pem);  // of any number of certificates, or none
 Result<PrivateKey> parse_key(const std::string& pem);
 std::string to_pem(const Certificate& certificate);
 std::string to_pem(const PrivateKey& key);
 std::string to_der(const RevocationList& list);
+
+std::string common_name_of(const X509* certificate);
+Time time_of(const ASN1_TIME* time);
 
 // Trusts the two authorities and nobody else.
 Result<TrustStore> trust_store(const Credentials& credentials);

@@ -8,6 +8,8 @@ tests:
       - {series: 'up{job="aheadfs", instance="a"}', values: 1x120}
       - {series: 'ahead_volume_exists{instance="a", volume="0"}', values: 1x120}
       - {series: 'ahead_standby_lag_seconds{instance="a"}', values: 1x120}
+      - {series: 'ahead_certificate_end_seconds{instance="a", serial="7"}', values: 100000x120}
+      - {series: 'ahead_certificate_end_seconds{instance="b", serial="7"}', values: 60000000x120}
       - {series: 'ahead_standby_lag_seconds{instance="b"}', values: 0+60x120}
       - {series: 'ahead_votes{instance="a"}', values: 1x50 0x3 1x66}
       - {series: 'ahead_volume_sequencer{instance="a", volume="0"}', values: 1x50 0x69}
@@ -36,6 +38,7 @@ tests:
       - {series: 'up{job="aheadfs", instance="c"}', values: 0x120}
       - {series: 'ahead_volume_lost{instance="a", volume="1"}', values: 1x120}
       - {series: 'ahead_standby_lag_seconds{instance="a"}', values: 0+60x120}
+      - {series: 'ahead_certificate_end_seconds{instance="a", serial="7"}', values: 100000x120}
       - {series: 'ahead_votes{instance="a"}', values: 0x120}
       - {series: 'ahead_volume_sequencer{instance="a", volume="0"}', values: 0x120}
       - {series: 'ahead_volume_sequencer{instance="a", volume="1"}', values: 1x109 0 1 0 1 0 1 0 1 0 1 1}
@@ -74,3 +77,4 @@ tests:
           - {labels: '{alertname="AheadVolumeIsLost"}', value: 1}
           - {labels: '{alertname="AheadServerHasNoVote"}', value: 1}
           - {labels: '{alertname="AheadStandbyIsBehind"}', value: 1}
+          - {labels: '{alertname="AheadCertificateEndsSoon"}', value: 1}

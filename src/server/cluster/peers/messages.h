@@ -112,6 +112,9 @@ struct Report {
 
   std::optional<Filling> filling;       // of all its volumes
   std::optional<Time> since_roll_call;  // since it last answered one, or else since it started
+  // It waits for silent servers only because they might know its disk to be old.
+  bool asks_to_be_vouched_for = false;
+  bool is_vouched_for = false;  // see Vouch
 
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
@@ -130,7 +133,7 @@ struct Report {
   AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps, founding_id, has_no_past, opened_at,
                      store_foundings, copying_from, has_full_volume, has_spent_reserve,
                      has_hung_disk, is_leaving, recovery, kept_after, kept_budget, sync_time,
-                     filling, since_roll_call)
+                     filling, since_roll_call, asks_to_be_vouched_for, is_vouched_for)
 };
 
 struct Nothing {
@@ -290,6 +293,13 @@ struct RemoveServer {
   AHEAD_ADDED_FIELDS(is_foreign)
 };
 
+// The operator's word, as by kVouchFile. EINVAL unless the server asks for it.
+struct Vouch {
+  using Answer = Nothing;
+
+  AHEAD_FIELDS()
+};
+
 // The rest go to control_address_of() a server, which even one without peers answers.
 
 // Offers a table, which the server takes if it is newer than its own. The answer is the server's,
@@ -398,7 +408,7 @@ using PeerRequest =
                  GetEntries, ManageVolume, AskGhost, TakeCut, PauseVolumes, ReleaseVolumes, AskSite,
                  AskCut, GetLog, TellCuts, FreezeStandby, PromoteStandby, CloseSite, HaltSite,
                  GetRecords, GetPaths, GetRowsAtCut, DrillStandby, AskSlumbers, AskClients,
-                 AskLocks, GetChunks>;
+                 AskLocks, GetChunks, Vouch>;
 
 struct PeerCall {
   FormatVersion version = kNewestVersion;  // the caller's
