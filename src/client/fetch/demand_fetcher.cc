@@ -43,10 +43,13 @@ void DemandFetcher::want(Want want, Done done, Extent extent, Reader reader) {
     const bool content = waiter->want.kind == Want::Kind::content;
     if (content ? !first_missing(waiter->want) : has_metadata(waiter->want)) return waiter->done(0);
     misses_++;
+    if (const auto file = cache_.index().last_known(waiter->want.ino))
+      prefetcher_.toolchains().note_read(*file);
     prefetcher_.missed(waiter->want, waiters_.size());
   }
   count_readers(*waiter, 1);
   const auto outcome = advance(waiter);
+  if (waiter->asking && !waiter->want.fresh) prefetcher_.toolchains().missed(waiter->want.ino);
   if (!outcome) return waiters_.push_back(waiter);
   count_readers(*waiter, -1);
   waiter->done(*outcome);
@@ -195,6 +198,11 @@ std::optional<TreeNode> DemandFetcher::first_missing(Want& want, bool checks_fil
   return std::nullopt;
 }
 
+bool DemandFetcher::is_part_of_a_tool(Ino file) const {
+  const auto inode = cache_.index().last_known(file);
+  return (inode && inode->mode & S_IXUSR) || prefetcher_.toolchains().has(file);
+}
+
 std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>& waiter) {
   Want& want = waiter->want;
   const uint64_t before = want.offset;
@@ -220,11 +228,13 @@ std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>&
     return std::nullopt;
   }
   uint64_t asked = want.offset;
-  // The first blocks come with the index, so nobody could know their hashes.
-  const bool comes_with_root = want.offset < kMiB && fetcher_.is_coming(want.ino, want.root);
+  const bool comes_with_root = want.offset < fetcher_.coming_front(want.ino, want.root);
   if (!comes_with_root && !fetcher_.is_coming(want.ino, missing->hash)) {
     const uint64_t least = read_ahead_.is_another_jump(content, want.offset) ? 1 : kUrgentBytes;
-    const uint64_t length = want.offset == 0 ? kMiB : std::clamp(want.length, least, kMiB);
+    const bool is_tool = is_part_of_a_tool(want.ino);
+    const bool takes_more = is_tool && missing->height > 0 && !fetcher_.is_shared();
+    const uint64_t front = takes_more ? std::max(kMiB, fetcher_.worth_of_a_miss() / 2) : kMiB;
+    const uint64_t length = want.offset == 0 ? front : std::clamp(want.length, least, kMiB);
     asked = std::min(want.offset + std::min(length, share), want.size);
     Gaps gaps = find_gaps(fetcher_, content, want.offset, asked);
     Fetcher::Order order = std::move(gaps.leaves);
@@ -235,11 +245,13 @@ std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>&
     } else if (missing->height > 0) {
       order.question = FetchContent{want.ino, want.root, {{want.offset, asked - want.offset}}};
       order.chunks = {missing->hash};
+      if (missing->hash == want.root && want.offset < kMiB) order.front = asked;
     } else {
       asked = gaps.end;
     }
     order.lane = asked - want.offset <= kUrgentBytes ? Lane::urgent : Lane::bulk;
     ask(waiter, std::move(order), false);
+    if (missing->height == 0) read_ahead_.stalled(content, want.offset, is_tool);
   }
   read_ahead_.missed(content, want.offset, asked, want.offset + want.length);
   return std::nullopt;

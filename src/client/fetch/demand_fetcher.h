@@ -63,6 +63,7 @@ class DemandFetcher {
   void count_readers(const Waiter& waiter, int change);
   void stop_sharing(const Waiter& waiter);
   void reveal(Ino file, Done done);
+  bool is_part_of_a_tool(Ino file) const;
   bool has_metadata(const Want& want) const;
   std::optional<TreeNode> first_missing(Want& want, bool checks_files = true);
   Request::Question question_for(const Want& want) const;

@@ -32,7 +32,10 @@ struct Fetcher::Progress {
 
   VolumeId volume{};
   std::vector<Hash> chunks;
+  uint64_t front = 0;
   std::vector<Ino> trees;
+  const Clock::time_point asked_at = Clock::now();
+  uint64_t content_before = 0;  // the CacheFiller's count
   Done done;
   std::function<void()> at_junction;
   CacheFiller::Pages pages;
@@ -52,6 +55,11 @@ void Fetcher::fetch(Order order, Done done) {
       progress->trees = tree->folders;
   }
   chunks_[progress->volume].insert(progress->chunks.begin(), progress->chunks.end());
+  progress->front = order.front;
+  progress->content_before = cache_filler_.content_bytes();
+  for (const Hash& root : progress->chunks) {
+    if (order.front > 0) fronts_.emplace(root, order.front);
+  }
   trees_.insert(progress->trees.begin(), progress->trees.end());
 
   progress->is_bulk = order.lane == Lane::bulk;
@@ -85,6 +93,9 @@ void Fetcher::fetch(Order order, Done done) {
     if (reply.more && reply.junction && !outcome.error && progress->at_junction)
       progress->at_junction();
     if (reply.more) return on_arrival_();
+    if (!outcome.error)
+      gauge_.note(Clock::now() - progress->asked_at, outcome.bytes,
+                  cache_filler_.content_bytes() - progress->content_before);
     reply.facts = {.gone = std::move(reply.facts.gone), .lists = std::move(reply.facts.lists)};
     outcome.last = std::move(reply);
     end_part(*progress);
@@ -109,11 +120,22 @@ void Fetcher::end_part(Progress& progress) {
   if (--progress.open_parts == 0) {
     open_bulk_fetches_ -= progress.is_bulk;
     auto& coming = chunks_.at(progress.volume);
-    for (const Hash& hash : progress.chunks) coming.erase(coming.find(hash));
+    for (const Hash& hash : progress.chunks) {
+      coming.erase(coming.find(hash));
+      if (progress.front == 0) continue;
+      const auto [first, end] = fronts_.equal_range(hash);
+      fronts_.erase(
+          std::find_if(first, end, [&](const auto& one) { return one.second == progress.front; }));
+    }
     for (const Ino folder : progress.trees) trees_.erase(trees_.find(folder));
     if (progress.done) progress.done(progress.outcome);
   }
   on_arrival_();
+}
+
+uint64_t Fetcher::coming_front(Ino file, const Hash& root) const {
+  const auto coming = fronts_.find(root);
+  return coming != fronts_.end() && is_coming(file, root) ? coming->second : 0;
 }
 
 bool Fetcher::lacks(Ino file, const Hash& chunk) const {

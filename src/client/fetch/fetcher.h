@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "client/fetch/cache_filler.h"
+#include "client/fetch/link_gauge.h"
 #include "client/link/session.h"
 #include "fs/content/chunk.h"
 
@@ -21,6 +22,9 @@ class Fetcher {
     Lane lane = Lane::urgent;
     std::vector<Hash> chunks;  // that it is to bring: one for each of its inodes or ranges
     bool is_survey = false;    // a tree's names alone, which nothing waits for
+    // If those chunks are the roots of files: how many of each file's first bytes come too. Nobody
+    // could know their hashes.
+    uint64_t front = 0;
     // For a path: the names up to another volume are in the cache, and the rest is yet to come.
     std::function<void()> at_junction;
   };
@@ -63,11 +67,17 @@ class Fetcher {
     const auto coming = chunks_.find(volume_of(file));
     return coming != chunks_.end() && coming->second.contains(chunk);
   }
+  // The Order::front with which that root is coming, or 0.
+  uint64_t coming_front(Ino file, const Hash& root) const;
   // Neither cached nor on its way.
   bool lacks(Ino file, const Hash& chunk) const;
   // Whether a tree that holds the folder is on its way. Its budget may not reach that far.
   bool is_coming(Ino folder) const;
 
+  // How many bytes a guess may cost if it saves a miss.
+  uint64_t worth_of_a_miss() const {
+    return std::min(gauge_.bytes_per_round_trip(), cache_.segments().capacity() / 64);
+  }
   size_t open_bulk_fetches() const { return open_bulk_fetches_; }
   bool is_shared() const { return route_.is_shared(); }
   Cache& cache() const { return cache_; }
@@ -85,7 +95,9 @@ class Fetcher {
   Route& route_;
   std::function<void()> on_arrival_;
   std::map<VolumeId, std::unordered_multiset<Hash>> chunks_;
+  std::unordered_multimap<Hash, uint64_t> fronts_;
   std::unordered_multiset<Ino> trees_;
+  LinkGauge gauge_;
   size_t open_bulk_fetches_ = 0;
 };
 

@@ -239,6 +239,7 @@ void Prefetcher::credit_large(const Inode& file) {
 }
 
 void Prefetcher::used(const Inode& inode, Aspect aspect) {
+  if (aspect == Aspect::content) toolchains_.note_read(inode);
   if (episode_.misses == 0 || aspect == Aspect::name) return;
   auto& counted = aspect == Aspect::content ? episode_.read : episode_.looked_at;
   if (!counted.insert(inode.ino).second) return;

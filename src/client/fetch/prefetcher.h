@@ -15,6 +15,7 @@
 #include "client/fetch/reading_order.h"
 #include "client/fetch/replay.h"
 #include "client/fetch/sweep.h"
+#include "client/fetch/toolchains.h"
 
 namespace ahead::client {
 
@@ -32,6 +33,7 @@ class Prefetcher {
   // A program has relied on that aspect of the inode. Follow a run of these with end_of_uses().
   void used(const Inode& inode, Aspect aspect);
   void end_of_uses();
+  Toolchains& toolchains() { return toolchains_; }
 
   // Changes have gone unheard, so one wrong fact in a folder suggests that it has others.
   void missed_changes();
@@ -93,6 +95,7 @@ class Prefetcher {
   const Identity& user_;
   LargeFiles large_{fetcher_};
   Replay replay_{fetcher_, large_};
+  Toolchains toolchains_{fetcher_, user_};
   Episode episode_;
   std::optional<absl::flat_hash_set<Ino>> refreshed_;  // since changes were last missed
 };

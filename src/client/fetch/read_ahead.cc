@@ -18,6 +18,8 @@ constexpr uint64_t kIndexSpan = 512 * kMiB;   // its index is 256 KiB
 Gaps find_gaps(const Fetcher& fetcher, const Content& content, uint64_t offset, uint64_t end) {
   Gaps gaps{.leaves = {.lane = Lane::bulk}, .end = end};
   FetchContent question{content.ino, content.root, {}, FetchContent::Parts::leaves};
+  offset = std::max(offset, fetcher.coming_front(content.ino, content.root));
+  if (offset >= end) return gaps;
   TreeWalk walk(content.root, content.size, offset, end - offset);
   while (const auto node = walk.next()) {
     if (node->height > 0) {
@@ -75,6 +77,33 @@ void ReadAhead::missed(const Content& content, uint64_t offset, uint64_t asked, 
                                     kMaxWindow, share_of_cache()});
   run->goal = std::max(run->goal, std::min(std::max(end, offset + window), content.size));
   pump(run);
+}
+
+// A program's pages are read all over, and so is a JVM's archive of classes. A database may well be
+// too, so any other file earns the same only by and by.
+void ReadAhead::stalled(const Content& content, uint64_t offset, bool is_tool) {
+  constexpr uint64_t kMissesInAFile = 32, kFreeStalls = 3, kStallsToFullWorth = 8;
+  const uint64_t worth = fetcher_.worth_of_a_miss();
+  if (content.size > kMissesInAFile * worth || fetcher_.is_shared()) return;
+  stalls_.push_front(content.root);
+  if (stalls_.size() > kMaxRuns) stalls_.pop_back();
+  const auto stalls = static_cast<uint64_t>(std::ranges::count(stalls_, content.root));
+  const uint64_t earned = std::min(stalls - std::min(stalls, kFreeStalls), kStallsToFullWorth);
+  const uint64_t allowed =
+      std::min(is_tool ? worth : worth * earned / kStallsToFullWorth, share_of_cache() / 2);
+  const uint64_t piece = std::clamp(allowed / 4 / kBlockBytes * kBlockBytes, kBlockBytes, kMiB);
+  uint64_t asked = 0;
+  const auto fetch_piece = [&](uint64_t start) {
+    if (start >= content.size || asked >= allowed) return;
+    Gaps gaps = find_gaps(fetcher_, content, start, std::min(start + piece, content.size));
+    asked += gaps.leaves.chunks.size() * kBlockBytes;
+    if (!gaps.leaves.chunks.empty()) fetcher_.fetch(std::move(gaps.leaves));
+  };
+  const uint64_t middle = offset / piece * piece;
+  for (uint64_t away = 0; away < 2 * allowed; away += piece) {
+    fetch_piece(middle + away);
+    if (away < middle) fetch_piece(middle - away - piece);
+  }
 }
 
 uint64_t ReadAhead::share_of_cache() const {
