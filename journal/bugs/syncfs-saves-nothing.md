@@ -19,6 +19,8 @@ The other exact way is to make every `write` wait for its verdict, which allows 
 `syncfs_may_miss_writes` turns it off, for those who know that nothing of theirs relies on `syncfs`. We had no such kernel, and test it by showing the daemon
 an older protocol. See also [`sync` and mappings](sync-and-mappings-are-not-waited-for.md).
 
+That has since been [cured](../syncfs-on-older-kernels.md).
+
 **Cost.** Before Linux 6.16, which includes Debian 12's own kernel, a round trip for each write on the plain mount: at 60 ms, 2 MB/s for `cp`. Jobs do not pay it.
 Otherwise, one more process for each mount. The first write to an idle mount, and one in each 100 ms after it, waits for a barrier: under a
 millisecond on an idle machine, and about 5 ms on one with three times as many busy threads as cores. No round trip is added. While a barrier stands, the

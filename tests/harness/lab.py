@@ -127,8 +127,6 @@ class Lab:
 
     def client(self, name, rtt="0ms", mbit=1000, office=None, user=None, skew=None, settings=()):
         """`user` is "UID:GID[:GROUP...]"; `settings` are lines such as 'cache_size = "8MiB"'."""
-        if KERNEL < (6, 16) and not any(line.startswith("syncfs_may_miss_writes") for line in settings):
-            settings = [*settings, "syncfs_may_miss_writes = true"]  # or no fault would meet an unsaved write
         self.command("client", name, *_options(rtt=rtt, mbit=mbit, office=office, user=user, skew=skew,
                                                set=[*self._client_settings, *settings]))
         return Client(self, name)

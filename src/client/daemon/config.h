@@ -11,6 +11,9 @@
 
 namespace ahead::client {
 
+// A hypervisor can pause a machine with all of its clocks, and tells no program in it afterwards.
+bool may_be_virtual_machine();
+
 // See docs/use/client.md.
 struct ClientConfig {
   static constexpr char kUsualFile[] = "~/.config/ahead/client.toml";
@@ -37,10 +40,10 @@ struct ClientConfig {
   // place of 1.4. What holds gain alone was not measured. See journal/read-leases.md and
   // journal/bugs/paused-virtual-machine.md.
   bool clock_keeps_running = true;
-  // Before Linux 6.16, a write on the mount waits for the servers, as nothing else makes syncfs
-  // wait for it. With this it returns at once, which saves a round trip for each; that gain was not
-  // measured, only estimated. It is off because syncfs then reports what is not saved. Turn it on
-  // where nothing relies on syncfs: see journal/bugs/syncfs-saves-nothing.md.
+  // Where syncfs reports no errors, as before Linux 5.8, a write on the mount waits for the
+  // servers. With this it returns at once, which saves a round trip for each. It is off because
+  // syncfs then reports what is not saved. Turn it on where the daemon warns of that, and nothing
+  // relies on syncfs: see journal/syncfs-on-older-kernels.md.
   bool syncfs_may_miss_writes = false;
   // Names of programs that a job starts on the plain mount, besides those that it knows.
   // None by default, since such a program waits for the server at every call, and took 135 ms to

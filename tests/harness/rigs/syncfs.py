@@ -1,4 +1,4 @@
-"""Clients on kernels with and without FUSE's sync barriers."""
+"""Clients on kernels that do and do not wait for a page's WRITE."""
 import re
 from pathlib import Path
 
@@ -6,7 +6,7 @@ import pytest
 from harness import PROGRAMS, eventually, local
 from harness.lab import KERNEL
 
-needs_sync_barriers = pytest.mark.skipif(KERNEL < (6, 16), reason="no write returns unsaved there, and no helper runs")
+needs_sync_barriers = pytest.mark.skipif(KERNEL < (5, 8), reason="no write returns unsaved there, and no helper runs")
 on_either_kernel = pytest.mark.parametrize("old_kernel", [False, True], ids=["this-kernel", "old-kernel"])
 
 
@@ -16,12 +16,12 @@ def pretend_old_kernel(lab):
 
 
 def client_on(lab, name, old_kernel, **options):
-    """With the default settings, even where the other clients of tests have `syncfs_may_miss_writes`."""
     if old_kernel:
         pretend_old_kernel(lab)
-    client = lab.client(name, settings=["syncfs_may_miss_writes = false"], **options)
+    client = lab.client(name, **options)
     eventually(lambda: "mounted at" in lab.logs()[name])
-    assert ("cannot be held up" in lab.logs()[name]) == (old_kernel or KERNEL < (6, 16))
+    if not old_kernel and KERNEL >= (5, 8):  # the shim cannot give this kernel an old one's way of locking pages
+        assert "cannot be held up" not in lab.logs()[name]
     return client
 
 

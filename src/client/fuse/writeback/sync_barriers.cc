@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <cstring>
@@ -13,7 +14,6 @@
 #include "base/log.h"
 #include "client/fuse/kernel/nodes.h"
 #include "client/fuse/kernel/raw_replies.h"
-#include "client/fuse/writeback/sync_helper.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -31,27 +31,40 @@ fuse_attr attributes_of(uint64_t node) {
 
 }  // namespace
 
-void SyncBarriers::probe() {
+// Without an answer it is taken to be no, which is safe on any kernel.
+bool SyncBarriers::ask_helper(SyncTask question) {
   MutexLock lock(mutex_);
   const uint64_t node = ++last_node_;
-  states_[node];
+  states_[node].error = question == SyncTask::reports_errors ? EIO : 0;
   lock.unlock();
-  // Without an answer it is taken not to, which is safe on any kernel.
   constexpr int kPatienceInMilliseconds = 10'000;
-  const std::string question = kProbeMark + path_of(node);
+  const std::string packet = static_cast<char>(question) + path_of(node);
   pollfd helper{.fd = to_helper_.get(), .events = POLLIN};
-  char answer = 0;
-  const bool is_awaited = send(helper.fd, question.data(), question.size(), MSG_NOSIGNAL) > 0 &&
-                          poll(&helper, 1, kPatienceInMilliseconds) > 0 &&
-                          recv(helper.fd, &answer, 1, 0) == 1 && answer;
-  can_stand_ = is_awaited;
+  char answer[2] = {};
+  bool is_heard = send(helper.fd, packet.data(), packet.size(), MSG_NOSIGNAL) > 0;
+  while (is_heard && answer[0] != packet[0]) {
+    is_heard = poll(&helper, 1, kPatienceInMilliseconds) > 0 &&
+               recv(helper.fd, answer, sizeof answer, 0) == sizeof answer;
+  }
+  lower(node, 0);
+  return is_heard && answer[1];
+}
+
+void SyncBarriers::probe() {
+  awaits_pages_ = ask_helper(SyncTask::awaits_pages);
+  // syncfs reports errors from Linux 5.8 on. That trial fails the next syncfs of whatever is open
+  // already, so it is made only where it is needed.
+  utsname kernel{};
+  uname(&kernel);
+  can_stand_ = awaits_pages_ ||
+               (ask_helper(SyncTask::can_hold_page) &&
+                (strverscmp(kernel.release, "5.8") >= 0 || ask_helper(SyncTask::reports_errors)));
   is_probed_ = true;
   is_probed_.notify_all();
-  lower(node, 0);
   if (must_writes_wait()) {
     log_warning(
-        "this kernel's `syncfs` cannot be held up, as none can before Linux 6.16, so each write on "
-        "the plain mount waits for the servers, unless `syncfs_may_miss_writes = true`");
+        "this kernel's `syncfs` cannot be held up, or reports no errors, so each write on the "
+        "plain mount waits for the servers, unless `syncfs_may_miss_writes = true`");
   }
 }
 
@@ -125,9 +138,10 @@ std::shared_ptr<SyncBarrier> SyncBarriers::barrier_for_a_write() {
   newest_since_ = Clock::now();
   if (ended_) return barrier;
   states_[barrier->node];
-  const std::string path = path_of(barrier->node);
+  const SyncTask task = awaits_pages_ ? SyncTask::hold_inode : SyncTask::hold_page;
+  const std::string packet = static_cast<char>(task) + path_of(barrier->node);
   const auto tell_helper = [&] {
-    return send(to_helper_.get(), path.data(), path.size(), MSG_NOSIGNAL | MSG_DONTWAIT) > 0;
+    return send(to_helper_.get(), packet.data(), packet.size(), MSG_NOSIGNAL | MSG_DONTWAIT) > 0;
   };
   if (!tell_helper() && errno != EAGAIN) {
     start_helper();
@@ -182,6 +196,7 @@ void SyncBarriers::answer(const fuse_in_header& header, const char* arguments) {
   const uint64_t request = header.unique, node = header.nodeid;
   const auto found = states_.find(node);
   State* const state = found == states_.end() ? nullptr : &found->second;
+  const auto* const write = reinterpret_cast<const fuse_write_in*>(arguments);  // if it is one
   switch (header.opcode) {
     case FUSE_LOOKUP:
       if (!state) return reply(request, ENOENT);
@@ -196,7 +211,17 @@ void SyncBarriers::answer(const fuse_in_header& header, const char* arguments) {
     case FUSE_READ:
       return reply(request, 0,
                    std::string(reinterpret_cast<const fuse_read_in*>(arguments)->size, '\0'));
+    case FUSE_IOCTL:  // the helper tries again, with the next two pages
+      if (state) {
+        state->held_offset += 2 * kPage;
+        for (const uint64_t held : std::exchange(state->held_writes, {})) reply_to_write(held, 0);
+      }
+      return reply(request, ENOTTY);
     case FUSE_WRITE:
+      // See try_to_hold_page() in sync_helper.cc.
+      if (write->size == 1) return reply(request, EIO);
+      if (state && !state->error && !awaits_pages_ && write->offset != state->held_offset)
+        return reply_to_write(request, 0);
       if (state && !state->error) {
         state->held_writes.push_back(request);
       } else {
@@ -204,7 +229,7 @@ void SyncBarriers::answer(const fuse_in_header& header, const char* arguments) {
         states_.erase(node);
       }
       return changed_.notify_all();
-    case FUSE_LSEEK:
+    case FUSE_STATFS:
       if (state) state->is_raised = true;
       changed_.notify_all();
       return reply(request, ENXIO);

@@ -1,9 +1,14 @@
 // Makes syncfs wait for unsaved writes, though the kernel tells a FUSE daemon nothing of that call.
 //
-// syncfs does wait for the kernel's flusher thread, and the flusher waits for any dirty inode that
-// somebody else is writing back. A barrier is such an inode: a hidden file with a dirty page, which
-// a helper process is closing, and whose WRITE we do not answer until the real writes are saved. If
-// they are lost, or the daemon dies, the WRITE fails, and the kernel reports that from syncfs.
+// syncfs does wait for the kernel's flusher thread. A barrier is a hidden file that holds up the
+// flusher for as long as we do not answer a WRITE of its page, which we do once the real writes are
+// saved. If they are lost, or the daemon dies, the WRITE fails, and the kernel reports that from
+// syncfs. A helper process raises it, in one of two ways:
+//
+// - From Linux 6.16 on, it closes the file. That waits for the WRITE, with the inode marked as
+//   being written back, and the flusher waits for such an inode.
+// - Before that, a close marks nothing while it waits. So it calls `write`, which waits for the
+//   WRITE with a second, dirty page locked. See journal/syncfs-on-older-kernels.md.
 //
 // So a write returns only once it is behind a barrier that stands, or has been saved. Whatever goes
 // wrong with a barrier therefore costs only time.
@@ -22,6 +27,7 @@
 #include "base/fd.h"
 #include "base/mutex.h"
 #include "client/fuse/kernel/self_access.h"
+#include "client/fuse/writeback/sync_helper.h"
 
 struct fuse_in_header;
 
@@ -40,11 +46,12 @@ class SyncBarriers {
 
   // Before any request is served. `device` is the mount's /dev/fuse.
   void begin(int device, const std::string& mount_path, bool may_miss_writes);
-  // Once requests are served. Finds out whether a page counts as being written until its WRITE is
-  // answered. Before Linux 6.16 the kernel sends a copy, and so holds nothing meanwhile.
+  // Once requests are served. Finds out by trial what this kernel does, since vendors backport.
   void probe();
   void await_probe() const { is_probed_.wait(false); }
-  bool does_kernel_await_pages() const { return can_stand_; }
+  // Whether a page counts as being written until its WRITE is answered. Before Linux 6.16 the
+  // kernel sends a copy, and so holds nothing meanwhile.
+  bool does_kernel_await_pages() const { return awaits_pages_; }
   // Otherwise a write must not return before it is saved.
   bool must_writes_wait() const { return await_probe(), !can_stand_ && !may_miss_writes_; }
   // Returns once the pages that the kernel has queued for writing have all been read from it. The
@@ -68,11 +75,13 @@ class SyncBarriers {
 
   struct State {
     std::vector<uint64_t> held_writes;  // their requests' ids
+    uint64_t held_offset = 0;           // of the one page that SyncTask::hold_page needs held
     bool is_raised = false;             // as the helper has said
     bool is_marker = false;             // it ends with its RELEASE
     int error = 0;                      // it has been lowered, and waits for a WRITE to fail
   };
 
+  bool ask_helper(SyncTask question);
   void start_helper() AHEAD_REQUIRES(mutex_);
   std::string path_of(uint64_t node) const;
   void lower(uint64_t node, int error);
@@ -80,7 +89,7 @@ class SyncBarriers {
   void reply(uint64_t request, int error, std::string_view bytes = {}) const;
   void reply_to_write(uint64_t request, int error) const;
 
-  std::atomic<bool> is_probed_ = false, can_stand_ = false;
+  std::atomic<bool> is_probed_ = false, can_stand_ = false, awaits_pages_ = false;
   bool may_miss_writes_ = false;  // see ClientConfig
   // Of each barrier's name, which ends with its node. It is random, so that only the helper knows
   // it.

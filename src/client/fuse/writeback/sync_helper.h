@@ -6,17 +6,26 @@
 
 #include <cstddef>
 
+#include "base/limits.h"
+
 namespace ahead::client::mount {
 
 inline constexpr char kSyncHelperName[] = "ahead-syncfs";
-// Its first and last pages are used, which are too far apart to be written back together.
-inline constexpr size_t kBarrierFileBytes = 8 << 20;
+// Its first and last pages are too far apart to be written back together.
+inline constexpr size_t kBarrierFileBytes = 8 * kMiB;
 
-// Before a path, this asks only whether the kernel waits for that file's page. The answer is one
-// byte, 1 or 0, on the same socket.
-inline constexpr char kProbeMark = '?';
+// The first byte of each packet on the helper's standard input. A barrier's path follows.
+enum class SyncTask : char {
+  // The two kinds of barrier.
+  hold_inode = 'i',
+  hold_page = 'p',
+  // These are answered on the same socket, by that byte and then 1 or 0. A second answer is void.
+  can_hold_page = 'c',
+  awaits_pages = 'w',    // does the page count as being written until its WRITE is answered?
+  reports_errors = 'e',  // does syncfs fail if that WRITE has failed?
+};
 
-// Each packet on its standard input is the path of a barrier to raise. It ends with that input.
+// It ends with its input.
 [[noreturn]] void run_sync_helper();
 
 }  // namespace ahead::client::mount
