@@ -10,16 +10,12 @@
 #include "wire/net/address.h"
 
 namespace ahead::client {
-namespace {
 
-// A hypervisor can pause a machine with all of its clocks, and tells no program in it afterwards.
 bool may_be_virtual_machine() {
   const Result<std::string> processors = read_file("/proc/cpuinfo");
   return !processors || processors->find(" hypervisor") != std::string::npos ||
          ::access("/sys/hypervisor/type", F_OK) == 0;
 }
-
-}  // namespace
 
 Result<ClientConfig> ClientConfig::load(const std::string& path) {
   auto file = ConfigFile::open(path);

@@ -5,11 +5,13 @@
 #include <unistd.h>
 
 #include <iostream>
+#include <regex>
 
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/program.h"
+#include "client/daemon/config.h"
 #include "server/cluster/peers/config.h"
 #include "tools/admin/commands.h"
 #include "wire/trust/credentials.h"
@@ -34,6 +36,37 @@ Status check_has_no_data(const std::string& folder) {
       return Error{EEXIST, folder + "/data has been used by a server, so nothing was changed"};
   }
   return {};
+}
+
+constexpr char kClockOption[] = "--clock-keeps-running";
+
+// It comes first in client.toml, before any table.
+std::string line_about_clock(bool keeps_running) {
+  return concat("clock_keeps_running = ", keeps_running ? "true" : "false", "\n");
+}
+
+std::optional<bool> yes_or_no(const std::string& text) {
+  std::smatch word;
+  if (!std::regex_match(text, word, std::regex(R"(\s*(?:(y|yes)|n|no)\s*)", std::regex::icase)))
+    return std::nullopt;
+  return word[1].matched;
+}
+
+// Nothing if nobody is there to answer. That leaves the safe default.
+std::optional<bool> ask_about_clock() {
+  std::cerr
+      << R"(This is a virtual machine. If its clock can stand still, as when it is paused, saved or migrated,
+a read lease could outlast its term, and programs would read stale files. So it takes no leases
+unless you say that its clock keeps running. Over 60 ms, leases make `ls -l` of 100 cached files
+on the mount take 0.1 s and not 13. Jobs gain less, since they do not wait for the answers.
+)";
+  for (std::string line; ::isatty(STDIN_FILENO);) {
+    std::cerr << "Is it never paused, or does its hypervisor move the clock on afterwards? [y/N] ";
+    if (!std::getline(std::cin, line)) break;
+    if (const auto answer = yes_or_no(line.empty() ? "no" : line)) return answer;
+  }
+  std::cerr << "If it does, put `clock_keeps_running = true` in client.toml.\n";
+  return std::nullopt;
 }
 
 // All that `ahead cluster init`, `user add` or `host add` writes for one machine.
@@ -66,7 +99,12 @@ struct Kit {
       if (!has_ours) return is_anothers;
       const auto in_force = read_file(settings_in(place));
       AHEAD_TRY(in_force);
-      if (*in_force == settings) return {};
+      const auto matches = [&](bool answer) {
+        return clock_keeps_running.value_or(answer) == answer &&
+               *in_force == line_about_clock(answer) + settings;
+      };
+      if (matches(true) || matches(false) || (*in_force == settings && !clock_keeps_running))
+        return {};
       return Error{EEXIST, settings_in(place) +
                                " has other settings, and was left as it is: edit that file"};
     }
@@ -79,14 +117,23 @@ struct Kit {
     if (follower) AHEAD_TRY(follower->save(place + "/credentials/follower"));
     if (holder.is_server()) AHEAD_TRY(make_folder(place + "/data"));
     if (founds) AHEAD_TRY(replace_file(found_file_in(place), ""));
-    return replace_file(settings_in(place), settings);
+    std::optional<bool> answer = clock_keeps_running;
+    if (!answer && leaves_clock_open() && client::may_be_virtual_machine())
+      answer = ask_about_clock();
+    return replace_file(settings_in(place), (answer ? line_about_clock(*answer) : "") + settings);
+  }
+
+  bool leaves_clock_open() const {
+    static const std::regex line(R"((^|\n)\s*"?clock_keeps_running)");
+    return !holder.is_server() && !std::regex_search(settings, line);
   }
 
   Credentials credentials;
   Principal holder;
   std::string settings;
   bool founds = false;
-  std::optional<Credentials> follower;  // of a standby's server
+  std::optional<bool> clock_keeps_running;  // as the command line says
+  std::optional<Credentials> follower;      // of a standby's server
 };
 
 Status run_program(std::vector<std::string> words) {
@@ -157,8 +204,14 @@ Status set_up_user(const Kit& kit) {
 }
 
 Status set_up(const Arguments& arguments) {
-  const Result<Kit> kit = Kit::read(arguments.text("FOLDER"));
+  Result<Kit> kit = Kit::read(arguments.text("FOLDER"));
   AHEAD_TRY(kit);
+  if (arguments.has(kClockOption)) {
+    kit->clock_keeps_running = yes_or_no(arguments.text(kClockOption));
+    if (!kit->clock_keeps_running) return Error{EINVAL, concat(kClockOption, " must be yes or no")};
+    if (!kit->leaves_clock_open())
+      return Error{EINVAL, concat(kClockOption, " is for a client whose client.toml does not say")};
+  }
   if (!kit->holder.is_server() && !kit->holder.host) return set_up_user(*kit);
   if (::geteuid() != 0) return Error{EPERM, "only root can set up a server or a shared host"};
   return kit->holder.is_server() ? set_up_server(*kit) : set_up_host(*kit);
@@ -169,7 +222,10 @@ Status set_up(const Arguments& arguments) {
 std::vector<Command> setup_commands() {
   return {{"setup",
            "Copy a server's, a shared host's or your own folder into place, and start its service",
-           {{"FOLDER", "As `ahead cluster init`, `cluster add`, `host add` or `user add` made it"}},
+           {{"FOLDER", "As `ahead cluster init`, `cluster add`, `host add` or `user add` made it"},
+            {concat(kClockOption, " yes|no"),
+             "Whether this client's clock never stands still, so that it may take read leases. "
+             "A virtual machine's user is asked otherwise"}},
            set_up}};
 }
 

@@ -1,8 +1,10 @@
 """The places that a user gives to `ahead setup`, to client.toml and to `ahead status`."""
 import os
+from pathlib import Path
 
 import pytest
 from harness import BIN, Job, ahead, eventually, local
+from harness.terminal import Terminal
 
 pytestmark = pytest.mark.lab(leases=False)
 
@@ -35,6 +37,27 @@ def test_setup_does_not_succeed_without_the_settings_that_it_was_given(lab, run)
     config.write_text(config.read_text() + "read_only = true\n")
     done = set_up(lab, "ann", None)
     assert "read_only" in (lab.scratch / ".config/ahead/client.toml").read_text() or (run == "second-run" and done.errors)
+
+
+@pytest.mark.skipif(" hypervisor" not in Path("/proc/cpuinfo").read_text(), reason="only a virtual machine's user is asked")
+@pytest.mark.parametrize("typed, setting", [("maybe\n Yes\n", "true"), ("\n", "false")])
+def test_setup_asks_once_about_a_virtual_machines_clock(lab, typed, setting):
+    issue(lab, "ann"), set_up(lab, "missing", 1)
+    terminal = Terminal([f"{BIN}/ahead", "setup", "ann"], lab.scratch, {"HOME": str(lab.scratch), "PATH": f"{lab.scratch}/bin"})
+    terminal.expect("[y/N]")
+    terminal.type(typed, "is set up")
+    assert os.waitpid(terminal.pid, 0)[1] == 0 and "0.1 s and not 13" in terminal.transcript
+    assert set_up(lab, "ann").errors == ""
+    assert (lab.scratch / ".config/ahead/client.toml").read_text().startswith(f"clock_keeps_running = {setting}\n")
+
+
+def test_a_script_tells_setup_about_the_clock_and_changes_no_earlier_answer(lab):
+    issue(lab, "ann")
+    assert "yes or no" in set_up(lab, "ann --clock-keeps-running perhaps", 1).errors
+    for _ in range(2):
+        set_up(lab, "ann --clock-keeps-running yes")
+    assert "other settings" in set_up(lab, "ann --clock-keeps-running no", 1).errors
+    assert (lab.scratch / ".config/ahead/client.toml").read_text().startswith("clock_keeps_running = true\n")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="its mounts must go with a namespace")
