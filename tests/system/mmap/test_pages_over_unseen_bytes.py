@@ -93,12 +93,12 @@ def test_a_page_that_was_read_with_unsaved_writes_is_refused_only_for_a_colleagu
     write_and_store_beside(lab, writes, offset, outcome)
 
 
-@pytest.mark.known_bug("pages1", controls=["control"])
-@pytest.mark.parametrize("writes", [1, 0], ids=["written", "control"])
-def test_an_old_kernels_page_that_was_written_to_is_saved_though_a_colleague_has_changed_another(lab, writes):
+@pytest.mark.parametrize("offset, outcome", [(4096, "saved"), (4, "Input/output error")], ids=["next page", "same page"])
+@pytest.mark.parametrize("writes", [0, 1, 3])
+def test_an_old_kernels_page_that_was_written_to_is_refused_only_for_a_colleagues_bytes(lab, writes, offset, outcome):
     """P44."""
     pretend_old_kernel(lab)
-    write_and_store_beside(lab, writes, 4096, "saved")
+    write_and_store_beside(lab, writes, offset, outcome)
 
 
 @each_way

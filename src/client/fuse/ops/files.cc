@@ -144,6 +144,21 @@ Lineage lineage_of_writer(Handle& handle) {
 
 bool is_on_own_node(const Handle& handle) { return alias_of(handle.node) == 0; }
 
+// See SeenPages::wants_copy. A page whose bytes cannot be read merely loses its hash.
+void copy_edge_pages(MountState& mount, Handle& handle, uint64_t offset, size_t size) {
+  SeenPages& seen = handle.inode->kernel->seen_pages;
+  for (const uint64_t edge : {offset, offset + size}) {
+    const uint64_t start = edge / kPage * kPage;
+    Inode saved;
+    if (edge == start || !seen.wants_copy(start) ||
+        !mount.share.cache().find_inode(handle.inode->ino(), saved))
+      continue;
+    char page[kPage];
+    if (const Result<size_t> length = mount.share.client().read(saved, start, page))
+      seen.offer_copy(start, {page, *length});
+  }
+}
+
 Status write_part(Request& request, Handle& handle, const char* bytes, size_t size, off_t offset,
                   fuse_file_info* file, StalePages::Guard* guard, SpoolReceipt& receipt) {
   if (file->flags & O_DSYNC) handle.writes_synchronously = true;
@@ -174,6 +189,7 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
                             handle.inode->kernel->is_surely_beyond_end(handle.id, offset);
     const bool may_be_append =
         leaves_gap || (may_be_at_end && !file->writepage && !opened_to_append);
+    if (!handle.direct && !file->writepage) copy_edge_pages(request.mount, handle, offset, size);
     const Guards guards = guards_of_write(request, handle, file->writepage);
     const bool is_under_lock = !guards.empty() || handle.inode->has_locks();
     taken = handle.inode->write(

@@ -11,6 +11,7 @@ namespace {
 
 // For 1 GiB of a file. A page that has been forgotten is refused once anybody else has written.
 constexpr size_t kMostPages = 256 * 1024;
+constexpr size_t kMostCopies = 4096;
 
 uint64_t hash_of(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -34,6 +35,33 @@ void SeenPages::remember(uint64_t number, const Page& page) {
   pages_[number] = page;
 }
 
+// Null unless it is what the page's hash stands for.
+std::string* SeenPages::copy_of(uint64_t number) {
+  const auto copy = copies_.find(number);
+  if (copy == copies_.end()) return nullptr;
+  const auto known = pages_.find(number);
+  if (known != pages_.end() && known->second.length == copy->second.size() &&
+      known->second.hash == hash_of(copy->second))
+    return &copy->second;
+  copies_.erase(copy);
+  return nullptr;
+}
+
+bool SeenPages::wants_copy(uint64_t start) {
+  const MutexLock lock(mutex_);
+  const auto known = pages_.find(start / kPage);
+  return is_locked_in_part && known != pages_.end() && known->second.length &&
+         !copy_of(start / kPage);
+}
+
+void SeenPages::offer_copy(uint64_t start, std::string_view saved) {
+  const MutexLock lock(mutex_);
+  const auto known = pages_.find(start / kPage);
+  if (known == pages_.end() || !known->second.length || copy_of(start / kPage)) return;
+  if (copies_.size() >= kMostCopies) copies_.clear();
+  copies_[start / kPage] = saved.substr(0, *known->second.length);
+}
+
 void SeenPages::note_filled(uint64_t offset, size_t size, std::string_view bytes, Version version,
                             uint64_t with_write) {
   const MutexLock lock(mutex_);
@@ -54,10 +82,17 @@ void SeenPages::note_saved(uint64_t offset, std::string_view bytes, bool is_page
     if (known != pages_.end() && known->second.version >= version) continue;
     // A write that ends within the page has replaced all of it if the page ends there too.
     const uint64_t length = known == pages_.end() ? kPage : known->second.length.value_or(kPage);
+    std::string* const copy = is_paged ? copy_of(at / kPage) : nullptr;
     if (is_paged && at >= offset && at + length <= end) {
+      if (copy) *copy = page_in(bytes, at - offset);
       const bool is_whole = at + kPage <= end;
       remember(at / kPage,
                page_of(page_in(bytes, at - offset), is_whole ? version : seen_by(at / kPage)));
+    } else if (copy && known->second.last_write < write) {
+      const uint64_t from = std::max(at, offset), to = std::min(at + kPage, end);
+      copy->resize(std::max(copy->size(), to - at));
+      copy->replace(from - at, to - from, bytes.substr(from - offset, to - from));
+      known->second = page_of(*copy, known->second.version);
     } else if (known != pages_.end() && known->second.last_write < write) {
       known->second.length.reset();
     }

@@ -9,6 +9,7 @@
 
 #include <atomic>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <unordered_map>
 
@@ -30,6 +31,11 @@ class SeenPages {
   // the kernel has those bytes in its pages.
   void note_saved(uint64_t offset, std::string_view bytes, bool is_paged, Version version,
                   uint64_t write);
+  // Before Linux 6.6 a `write` goes into the kernel's page, which is not filled again. The page's
+  // hash can follow that write only with the bytes that it stands for. So these come before one
+  // that begins or ends inside the page at `start`. `saved` is ignored unless it has that hash.
+  bool wants_copy(uint64_t start);
+  void offer_copy(uint64_t start, std::string_view saved);
   // This mount has cut off or zeroed that range, and the kernel does so to its pages.
   void forget_bytes(uint64_t from, uint64_t to);
   // So many changes of this mount's alone have led to that version.
@@ -54,10 +60,12 @@ class SeenPages {
 
   static Page page_of(std::string_view bytes, Version version);
   void remember(uint64_t number, const Page& page) AHEAD_REQUIRES(mutex_);
+  std::string* copy_of(uint64_t number) AHEAD_REQUIRES(mutex_);
   Version seen_by(uint64_t number) const AHEAD_REQUIRES(mutex_);
 
   Mutex mutex_;
   std::unordered_map<uint64_t, Page> pages_ AHEAD_GUARDED_BY(mutex_);
+  std::unordered_map<uint64_t, std::string> copies_ AHEAD_GUARDED_BY(mutex_);
   std::optional<Version> others_
       AHEAD_GUARDED_BY(mutex_);  // the least version of the pages that are not among those
   Version own_from_ AHEAD_GUARDED_BY(mutex_) = 0,
