@@ -14,6 +14,8 @@ constexpr size_t kBusyWindow = 3;
 template <class T>
 std::string to_server(const T& message) {
   std::string bytes;
+  // Or the fields after the steps would have them copied again.
+  if constexpr (std::is_same_v<T, Batch>) bytes.reserve(message.steps.size() + kKiB);
   append_encoded(bytes, ToServer(std::in_place_type<T>).index(), message);
   return bytes;
 }

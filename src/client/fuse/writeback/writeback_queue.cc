@@ -180,6 +180,7 @@ void WritebackQueue::send(Parcel& parcel, bool pipelined) {
     next_version_ = before_sent_.content_version;
   }
   StepWriter steps;
+  steps.reserve(parcel.bytes);
   if (const std::optional<Guess> guess = guess_for(parcel)) steps.add(*guess);
   for (const Write& write : parcel.writes) {
     steps.add(Mutation{.verb = Verb::write,
