@@ -97,6 +97,8 @@ three entries below are the place to start.
 | [mount-moves-and-fences](mount-moves-and-fences.md) | What does the kernel answer without asking, and whom does a lost lock stop? |
 | [mount-speed](mount-speed.md) | How can the plain mount stop asking, yet be never stale and stall no writer? |
 | [cache-start](cache-start.md) | How does a daemon start before it has checked its cache? |
+| [first-use-of-a-toolchain](first-use-of-a-toolchain.md) | What should a miss fetch when one process starts a tool from the share? |
+| [syncfs-on-older-kernels](syncfs-on-older-kernels.md) | How can a write return unsaved before Linux 6.16, and `syncfs` still wait for it? |
 | [kept-attributes](kept-attributes.md) | May the kernel keep attributes? We let it, and why we took that out again |
 | [leases-without-cliffs](leases-without-cliffs.md) | How are trees beyond the table, wide directories and hard links leased? |
 | [mount-threads](mount-threads.md) | How can the calls that wait be bounded, when they wait for each other? |

@@ -38,6 +38,7 @@ We had argued that every path ends in a LOOKUP, and listed the files that can be
 | To a `stat` | A bind mount that was made from an ordinary descriptor, and `open_by_handle_at` with `O_PATH` | The first, by leaving out whatever has been opened. The daemon never hears of the second |
 
 We also looked for attributes that are valid for `read` and not for `stat`. A read asks only for the size, and Linux can mark the access time alone as invalid. But `stat -c %s` asks only for the size too.
+Without `FUSE_AUTO_INVAL_DATA` no read would ask, but that goes for the whole mount, and a holder who has lost its lock must get `EIO` for cached pages too.
 So nothing is lent, and a warm `read` costs a request again, as in 989d9ddd. The older half of kept2 is cured apart: the GETATTR of an open file is confirmed unless the daemon sees that the call is by descriptor.
 Where it may not look at the caller and has no lease, an `fstat` therefore takes a round trip.
 

@@ -26,6 +26,19 @@ A lease is still of a directory, and a change to any file in it recalls it. Only
 
 Both need format version 13, because an older sequencer would not recall.
 
+## A directory that a colleague keeps changing
+
+It was never leased, so `ls -l` of 1,000 files took a round trip for each: a minute. Each `stat` begins after the last has returned, so no batch of guesses can serve them all. Only a lease can.
+
+| Option | Verdict |
+|---|---|
+| A lease for each file and name | Not built. A recall would have to name files, and the sequencer to keep a record for each |
+| Grant the lease anyway | Its recall is right behind it, and the versions take a further round trip |
+| **Grant it now and then, and let the client answer the recall late** | Built. To the sequencer that is a slow link, so the argument for leases is unchanged, provided that no later renewal overtakes the recall. `simulate-servers` ends turns at random times |
+
+With a colleague who appends to a file or makes one every 50 ms, that `ls -l` took 1.0 to 2.9 s in six runs, at 60 ms on a busy machine. The colleague's slowest change took 0.37 and 0.49 s.
+A directory of under 16 files gets no turn, and one of many thousands needs several.
+
 ## Figures
 
 Two runs of `bench/main.py --servers 1 mount-trees`, at 60 ms, on four cores of a machine whose load was over 100. The cliff was 67 ms a file, or 1,300 s for 20,000.
@@ -43,5 +56,4 @@ Ten starts of a Python tool with 20 hard-linked modules took 1.1 s, and 39.7 s w
 
 ## What is left
 
-- `ls -l` still takes a round trip for each file while a colleague keeps changing that directory. A lease there would hold up the writer. The cure is one guess for many files, which leases cannot give.
 - No simulator makes hard links, so their recalls rest on unit tests and system tests.

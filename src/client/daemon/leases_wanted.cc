@@ -16,6 +16,7 @@ constexpr Time kQuietAfterBuild = 250 * kMillisecond;
 // A listing up to the first size is fetched for a folder that is in use, and as much again for each
 // further time that it has kept a program waiting.
 constexpr uint64_t kMostNamesFetched = 5000;
+constexpr size_t kFilesOfATurn = 4096;  // more than the mount answers for in one term
 // The sequencer also counts the folders above those that are leased.
 constexpr size_t kMostFoldersHeld = kMaxLeasedFolders / 8 * 7;
 // Two such rounds must outlast make_room(), beside what the program is using.
@@ -77,6 +78,7 @@ void Leases::tick() {
   if (!wanted_.empty()) take_wanted(now);
   if (!wanted_.empty() || walk_.milestone != Ino::none) wake_at(now + kPollEvery);
   for (const auto& [id, volume] : volumes_) {
+    if (volume->keep_turn()) wake_at(now + kPollEvery);
     if (volume->holder.folder_count() == 0 || !volume->is_near_enough()) continue;
     if (volume->renewal_due() <= now) {
       volume->holder.renew();  // its answer sets the timer
@@ -154,9 +156,12 @@ void Leases::take_wanted(Time now) {
     const auto misses = misses_.find(folder);
     const uint64_t affordable = kMostNamesFetched * (misses == misses_.end() ? 1 : misses->second);
     if (!inode || (inode->size > affordable && !index_.was_listed(folder))) return true;
-    if (file != Ino::none && holder.covers_files_of(folder) && index_.listed_version(folder) &&
-        take_files(*inode, file, now))
-      return true;
+    const bool wants_files =
+        file != Ino::none &&
+        (holder.covers_files_of(folder)
+             ? index_.listed_version(folder).has_value()
+             : misses_.contains(file) && volume(volume_of(folder)).is_turn_due(folder, file));
+    if (wants_files && take_files(*inode, file, now)) return true;
     if (is_worth_asking(folder, now)) folders.push_back(folder);
     return true;
   });
@@ -180,12 +185,16 @@ void Leases::take(const std::vector<Ino>& folders) {
 }
 
 // The servers have left the file out of its folder's lease. The folder may be very wide, or a
-// colleague's running job may have made the file. False if they are too old to be asked for it.
+// colleague's running job may have made the file, or the folder may be too busy for any lease but a
+// turn. False if they are too old to be asked for it.
 bool Leases::take_files(const Inode& folder, Ino missed, Time now) {
   Volume& home = volume(volume_of(folder.ino));
   if (!home.can_lease_any_file()) return false;
-  if (home.holder.is_pending(folder.ino) || home.holder.holds(missed) || !home.is_near_enough() ||
-      !asked_at_.emplace(missed, now).second)
+  const bool is_turn = !home.holder.covers_files_of(folder.ino);
+  const auto is_to_be_asked = [&](Ino file) {
+    return !home.holder.holds(file) && (is_turn || asked_at_.emplace(file, now).second);
+  };
+  if (home.holder.is_pending(folder.ino) || !home.is_near_enough() || !is_to_be_asked(missed))
     return true;
   Scan& scan = scans_[folder.ino];
   // A colleague's job loses its private mark on each file that is asked for, and is then rolled
@@ -193,14 +202,16 @@ bool Leases::take_files(const Inode& folder, Ino missed, Time now) {
   // file.
   if (std::exchange(scan.last_missed, missed) != missed)
     scan.files = std::clamp<size_t>(8 * scan.files, 1, kMaxFilesWantedAtOnce);
+  if (is_turn) scan.files = kFilesOfATurn;
   scan.at = now;
   const auto [later, earlier] = scan.order.sort(index_, {folder.ino}, missed, was_used_lately(now));
   std::vector<Ino> files = {missed};
   for (const std::vector<Ino>* const part : {&later, &earlier}) {
     for (auto next = part->begin(); next != part->end() && files.size() < scan.files; ++next) {
-      if (!home.holder.holds(*next) && asked_at_.emplace(*next, now).second) files.push_back(*next);
+      if (is_to_be_asked(*next)) files.push_back(*next);
     }
   }
+  if (is_turn) return home.take_turn(folder.ino, std::move(files)), true;
   home.holder.take_files(folder.ino, std::move(files), folder.size > kMaxLeasedFilesInFolder);
   return true;
 }

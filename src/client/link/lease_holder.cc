@@ -37,7 +37,8 @@ Time LeaseHolder::next_asking_time() {
 }
 
 void LeaseHolder::forget_all() {
-  driver_.extend(until_ = 0);
+  driver_.extend(until_ = granted_until_ = 0);
+  turn_ = {};
   for (const auto& [ino, held] : std::exchange(inodes_, {})) driver_.withdraw(ino);
   folders_.clear();
   incomplete_.clear();
@@ -46,11 +47,18 @@ void LeaseHolder::forget_all() {
 
 void LeaseHolder::receive(const LeaseNews& news) {
   KeepLeases answer;
-  for (const auto& [folder, keeps] : news.recalled) lower(folder, keeps, answer);
-  if (news.awaits_answer) driver_.send(std::move(answer));
+  for (const auto& [folder, keeps] : news.recalled) {
+    if (folder == turn_.folder && news.awaits_answer) {
+      turn_.keeps = std::min(keeps, turn_.keeps.value_or(keeps));
+    } else {
+      lower(folder, keeps, answer);
+    }
+  }
+  if (news.awaits_answer && !answer.given_back.empty()) driver_.send(std::move(answer));
   if (news.renewed > welcomed_at_) {
     last_renewed_ = std::max(last_renewed_, news.renewed);
-    driver_.extend(until_ = last_renewed_ + kLeaseTrustNanoseconds);
+    granted_until_ = last_renewed_ + kLeaseTrustNanoseconds;
+    if (!turn_.keeps) driver_.extend(until_ = granted_until_);
   }
   if (news.answers > welcomed_at_) fetch_versions(news);
 }
@@ -77,6 +85,21 @@ void LeaseHolder::take_files(Ino ino, std::vector<Ino> files, bool is_wide) {
   if (!is_wide || folder.has_left_out_files) request.wanted_files = files;
   folder.wanted_files = std::move(files);
   ask_for(std::move(request));
+}
+
+void LeaseHolder::take_turn(Ino folder, std::vector<Ino> files) {
+  if (!is_available_ || is_pending(folder) || turn_.folder != Ino::none) return;
+  turn_.folder = folder;
+  take_files(folder, std::move(files), false);
+}
+
+void LeaseHolder::end_turn() {
+  const auto [folder, keeps] = std::exchange(turn_, {});
+  if (!keeps) return;
+  KeepLeases answer;
+  lower(folder, *keeps, answer);
+  driver_.send(std::move(answer));
+  driver_.extend(until_ = granted_until_);
 }
 
 void LeaseHolder::ask_for(KeepLeases request) {

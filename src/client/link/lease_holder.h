@@ -57,6 +57,12 @@ class LeaseHolder {
   // The same for some files of one folder, which needs can_lease_any_file(). Those of a folder that
   // is not `wide` have been left out for being private to a colleague's job.
   void take_files(Ino folder, std::vector<Ino> files, bool is_wide);
+  // As take_files(), in a folder that a colleague keeps changing. The sequencer may grant that now
+  // and then, and its recall follows at once. So that is put off until end_turn(), as if it were
+  // still on its way, and with it any later renewal. The writer waits for the term at most.
+  void take_turn(Ino folder, std::vector<Ino> files);
+  void end_turn();
+  Ino folder_of_turn() const { return turn_.folder; }
   // Asks for a new term, unless the last such request is unanswered.
   void renew();
   void give_back(const std::vector<Ino>& folders);
@@ -106,6 +112,11 @@ class LeaseHolder {
     Ino home{};  // none for a folder
   };
 
+  struct Turn {
+    Ino folder{};
+    std::optional<Cover> keeps;  // by the recalls that have been put off
+  };
+
   Time next_asking_time();
   void ask_for(KeepLeases request);
   void fetch_versions(const LeaseNews& news);
@@ -125,6 +136,8 @@ class LeaseHolder {
   Identity user_;
   bool is_available_ = false;
   Time until_ = 0;
+  Time granted_until_ = 0;  // later than that while a recall is put off
+  Turn turn_;
   Time last_asked_ = 0, last_renewed_ = 0, welcomed_at_ = 0;
   size_t open_takes_ = 0, open_fetches_ = 0;
   absl::flat_hash_map<Ino, Folder> folders_;

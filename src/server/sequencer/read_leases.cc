@@ -23,6 +23,9 @@ constexpr auto kIdleHolderLifetime = 30min;
 // A change that has been on its way for longer than this counts as late.
 constexpr auto kUseLifetime = 15min;
 constexpr auto kExpireEvery = 5s;
+// A request that names so many files shows a program such as `ls -l`, which waits for each.
+constexpr size_t kFilesWorthATurn = 16;
+constexpr Clock::duration kLongestBetweenTurns = 16s;
 constexpr size_t kMostDepth = 256;
 constexpr size_t kMostUsedFiles = 1 << 17;
 constexpr Reservations::Kind kRecall = Reservations::Kind::lease;
@@ -139,7 +142,10 @@ void ReadLeases::handle(const std::shared_ptr<Caller>& caller, const KeepLeases&
   Reach reach = reach_of(*caller, state_);
   for (const Ino ino : request.wanted) {
     const bool has_time = answer.granted.size() < kMaxFoldersWantedAtOnce;
-    answer.granted.push_back({ino, has_time ? grant(holder, ino, reach) : Cover::nothing});
+    const bool wants_turn =
+        answer.granted.empty() && request.wanted_files.size() >= kFilesWorthATurn;
+    answer.granted.push_back(
+        {ino, has_time ? grant(holder, ino, reach, wants_turn) : Cover::nothing});
   }
   if (const auto [folder, cover] = answer.granted.front(); cover == Cover::files) {
     for (const Ino file : request.wanted_files | std::views::take(kMaxFilesWantedAtOnce)) {
@@ -166,7 +172,7 @@ void ReadLeases::disconnect(const Caller& caller) {
   holders_.erase(found);
 }
 
-Cover ReadLeases::grant(Holder& holder, Ino ino, Reach& reach) {
+Cover ReadLeases::grant(Holder& holder, Ino ino, Reach& reach, bool wants_turn) {
   // Whether an inode in a snapshot may be read depends on other inodes' modes.
   const InodeRow* const row = in_snapshot(ino) ? nullptr : state_.find_within_budget(ino);
   if (!row || !row->inode.is_folder() || row->inode.links == 0 ||
@@ -175,9 +181,17 @@ Cover ReadLeases::grant(Holder& holder, Ino ino, Reach& reach) {
   Cover cover = Cover::files;
   if (const auto found = folders_.find(ino); found != folders_.end()) {
     Folder& folder = found->second;
-    if (folder.unanswered > 0 || folder.part(Cover::names).busy_until.except(holder.party) > now_)
-      return Cover::nothing;
-    if (folder.part(Cover::files).busy_until.except(holder.party) > now_) cover = Cover::names;
+    const auto is_busy = [&](Cover part) {
+      return folder.part(part).busy_until.except(holder.party) > now_;
+    };
+    if (folder.unanswered > 0) return Cover::nothing;
+    if (is_busy(Cover::files)) cover = Cover::names;
+    if (is_busy(Cover::names)) cover = Cover::nothing;
+    if (cover != Cover::files && wants_turn && folder.next_turn <= now_) {
+      folder.next_turn = now_ + std::min(2 * pause_of(folder), kLongestBetweenTurns);
+      cover = Cover::files;
+    }
+    if (cover == Cover::nothing) return cover;
   }
   if (!add_way_to(holder, ino)) return Cover::nothing;
   if (is_below_a_bar(holder, ino)) {

@@ -16,7 +16,9 @@
 //    changes nothing that could be leased for the length of one term.
 //  - A folder is not leased to others until it has been quiet for a while, and for longer each time
 //    that its leases have held up a writer. Nor is anything below one that a batch waits to close
-//    or move, or a reader could keep that waiting by taking other folders there in turn.
+//    or move, or a reader could keep that waiting by taking other folders there in turn. But a
+//    reader who is going through the files of a busy folder gets a *turn* now and then, which holds
+//    up the writer for one term at most.
 //
 // It has no thread or clock of its own.
 #pragma once
@@ -146,13 +148,14 @@ class ReadLeases {
     size_t unanswered = 0;                 // recalls
     Moment deadline;                       // for all of those
     Moment barred_until;  // nothing below it is leased, since a batch waits to close or move it
-    int strikes = 0;      // how often it has held up a writer since it was last quiet for long
+    Moment next_turn;
+    int strikes = 0;  // how often it has held up a writer since it was last quiet for long
   };
 
   static Party party_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
   static Clock::duration pause_of(const Folder& folder);
 
-  Cover grant(Holder& holder, Ino ino, Reach& reach);
+  Cover grant(Holder& holder, Ino ino, Reach& reach, bool wants_turn);
   bool is_private_to_own_job(const Holder& holder, const InodeRow& row);
   void end_privacy(const Holder& holder, const InodeRow& row);
   bool is_below_a_bar(const Holder& holder, Ino ino) const;

@@ -11,6 +11,9 @@ LeaseReader::LeaseReader(Identity user, History& history, std::function<void(ToS
     if (sim::now() < idle_until_) return;
     if (percent(3)) idle_until_ = sim::now() + up_to(3 * kSecond);
     if (percent(2)) holder.give_back_all();
+    // A turn may be ended late, as by a daemon that was paused.
+    if (percent(50)) holder.end_turn();
+    if (percent(20)) return holder.take_turn(Ino::root, {ever_leased_.begin(), ever_leased_.end()});
     percent(50) ? holder.take({Ino::root}) : holder.renew();
   });
 }
@@ -30,6 +33,8 @@ void LeaseReader::ask(FetchVersions question, Session::OnReply on_reply) {
 void LeaseReader::publish(const InodeVersions& versions) {
   published_[versions.ino] = versions;
   count("inodes leased");
+  ever_leased_.push_back(versions.ino);
+  ever_leased_.pop_front();
   check();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "client/link/lease_holder.h"
@@ -41,6 +42,7 @@ class LeaseReader final : LeaseHolder::Driver {
   Time idle_until_ = 0;
   Time until_ = 0;
   std::map<Ino, InodeVersions> published_;
+  std::deque<Ino> ever_leased_ = std::deque<Ino>(32, Ino::root);  // the latest
 };
 
 }  // namespace ahead::sim

@@ -1,5 +1,7 @@
 """Hard links, wide directories, a running job's files and trees beyond the table are leased too, and never stale."""
+import os
 import subprocess
+import time
 
 import pytest
 from harness import PYTHON
@@ -52,6 +54,35 @@ def test_the_files_of_a_colleagues_running_job_are_leased_and_its_next_write_is_
     job.tell(), job.read_line()
     assert office.plain("stat -c %s new/2222").output == "4\n"
     job.tell(), job.finish()
+
+
+# It prints how many changes it has saved, each time that it is asked. File 0 is at least that long from then on.
+KEEPS_CHANGING = """{python} -uc 'import os, select, sys
+for count in range(1, 10**9):
+    with open("busy/0", "ab") as file: file.write(b"x")
+    {also}
+    if select.select([0], [], [], 0.01)[0]: print(count if input() == "" else sys.exit())'"""
+
+
+@pytest.mark.parametrize("also", ["pass", 'os.mkdir("busy/new"), os.rmdir("busy/new")'], ids=["content", "names"])
+def test_a_directory_that_a_colleague_keeps_changing_is_leased_for_a_turn_and_never_stale(lab, also):
+    office, centre = lab.client("office", "60ms"), lab.client("centre")
+    centre.run("mkdir busy; cd busy; " + make(300, 'open(name, "w").close()'))
+    writer = centre.start_plain(KEEPS_CHANGING.format(python=PYTHON, also=also), stdin=subprocess.PIPE)
+    writer.tell(), writer.read_line()
+    round_trips = 0
+    for name in os.listdir(office.mount / "busy"):
+        began = time.monotonic()
+        os.path.exists(office.mount / "busy" / name)
+        round_trips += time.monotonic() - began >= 0.06
+    assert round_trips < 150
+
+    office.start_plain("while :; do stat busy/{1..299} >/dev/null; done")
+    turns = metric(lab, "batches_held_by_leases_total")
+    while metric(lab, "batches_held_by_leases_total") == turns:
+        for _ in range(5):
+            writer.tell()
+            assert int(writer.read_line()) <= (office.mount / "busy/0").stat().st_size
 
 
 def test_a_walk_beyond_the_table_gives_back_the_leases_that_it_has_left_behind(lab):
