@@ -11,6 +11,7 @@ from scale import Load
 
 from harness import Lab
 from harness.rigs.standby import metrics_of, standby, sync
+from harness.workspace import FULL_SIZE
 
 BETWEEN_SITES, SECONDS, MOST_LAG = "30ms", 15, 5
 Outcome = TypeVar("Outcome")
@@ -53,7 +54,8 @@ def standby_load(unused: Lab, options: Namespace) -> Iterator[Figure]:
 def standby_writer(unused: Lab, options: Namespace) -> Iterator[Figure]:
     """The standby's lag beside one large writer, at 90% of the link between the sites and as fast as it can"""
     unused.down()
-    for name, mbit, megabytes in [("900 of 1,000 Mbit/s", 1000, 1500), ("no limit", 0, 4000)] * options.runs:
+    for name, mbit, full in [("900 of 1,000 Mbit/s", 1000, 1500), ("no limit", 0, 4000)] * options.runs:
+        megabytes = full * options.size // FULL_SIZE
         with Lab(options.servers, standby_rtt=BETWEEN_SITES, standby_mbit=mbit) as lab:
             office = lab.client("office", mbit=mbit * 9 // 10)
             script = (f"openssl enc -aes-128-ctr -K 0 -iv 0 </dev/zero 2>/dev/null | head -c {megabytes}M "

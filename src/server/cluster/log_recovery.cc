@@ -89,8 +89,18 @@ Status play(const OldLog& log, BlobLog& blobs, Store& store, Recovery& recovery)
   return {};
 }
 
+Result<std::vector<std::string>> read(const OldLog& log, BlobLog& blobs, Position after) {
+  const auto record = std::ranges::partition_point(
+      log.records, [&](const LogRecord& one) { return one.end.position <= after; });
+  if (record == log.records.end() || record->first > after + 1)
+    return Error{ESTALE, concat("the log lacks entry ", after + 1)};
+  auto entries = entries_of(*record, [&](const BlobName& name) { return blobs.get(name); });
+  if (entries) entries->erase(entries->begin(), entries->begin() + (after + 1 - record->first));
+  return entries;
+}
+
 Status recover_store(const std::string& folder, const std::string& blob_folder, const OldLog& log,
-                     uint64_t raft_term) {
+                     uint64_t raft_term, const VisitOldLog& visit) {
   const auto opened = Store::open(folder);
   AHEAD_TRY(opened);
   Store& store = **opened;
@@ -110,6 +120,7 @@ Status recover_store(const std::string& folder, const std::string& blob_folder, 
   AHEAD_TRY(save_recovery(store, recovery));
   log_info(folder, " has recovered ", store.applied() - before, " entries from the log, and has ",
            store.applied());
+  if (visit) visit(store, [&](Position after) { return read(log, blobs, after); });
   if (played) return {};
   log_warning(
       folder, " lacks the last ", log.head.position - store.applied(),
@@ -119,7 +130,8 @@ Status recover_store(const std::string& folder, const std::string& blob_folder, 
 
 // Goes on after an error, and returns the first.
 Status recover_stores(const std::string& data, const ClusterConfig& config,
-                      const std::string& member, const std::string& own_blobs) {
+                      const std::string& member, const std::string& own_blobs,
+                      const VisitOldLog& visit = {}) {
   const auto stored = etcd::read_stored_keys(member);
   AHEAD_TRY(stored);
   Status outcome;
@@ -137,7 +149,7 @@ Status recover_stores(const std::string& data, const ClusterConfig& config,
       continue;
     const std::string blobs = name.empty() ? own_blobs : folder + "cluster/parcels";
     const Status recovered =
-        log ? recover_store(folder + "store", blobs, *log, stored->raft_term) : log.error();
+        log ? recover_store(folder + "store", blobs, *log, stored->raft_term, visit) : log.error();
     if (!recovered && outcome)
       outcome = Error{recovered.error().code, concat(folder, "store: ", recovered.error().message)};
   }
@@ -147,23 +159,6 @@ Status recover_stores(const std::string& data, const ClusterConfig& config,
               std::put_time(gmtime_r(&stored->last_written, &parts), "%FT%TZ"),
               ": what the group saved after that is missing, unless another founder has it");
   return outcome;
-}
-
-// An operator may have mounted a disk on the folder, or on one within it.
-Status empty_folder(const std::string& folder) {
-  const auto names = list_folder(folder);
-  if (!names) return names.error().code == ENOENT ? Status() : names.error();
-  for (const std::string& name : *names) {
-    const std::string path = concat(folder, "/", name);
-    if (name == "lost+found") continue;
-    if (std::error_code ignored; std::filesystem::is_directory(path, ignored)) {
-      AHEAD_TRY(empty_folder(path));
-      if (!std::filesystem::is_symlink(path, ignored)) ::rmdir(path.c_str());
-    } else if (::unlink(path.c_str()) != 0) {
-      return system_error(path);
-    }
-  }
-  return sync_path(folder);
 }
 
 Status recover_from_links(const std::string& data, const ClusterConfig& config) {
@@ -201,6 +196,27 @@ Status found_again(const std::string& data, const ClusterConfig& config) {
 }
 
 }  // namespace
+
+Status empty_folder(const std::string& folder) {
+  const auto names = list_folder(folder);
+  if (!names) return names.error().code == ENOENT ? Status() : names.error();
+  for (const std::string& name : *names) {
+    const std::string path = concat(folder, "/", name);
+    if (name == "lost+found") continue;
+    if (std::error_code ignored; std::filesystem::is_directory(path, ignored)) {
+      AHEAD_TRY(empty_folder(path));
+      if (!std::filesystem::is_symlink(path, ignored)) ::rmdir(path.c_str());
+    } else if (::unlink(path.c_str()) != 0) {
+      return system_error(path);
+    }
+  }
+  return sync_path(folder);
+}
+
+Status play_old_logs(const std::string& data, const ClusterConfig& config,
+                     const VisitOldLog& visit) {
+  return recover_stores(data, config, data + "/cluster/etcd", data + "/cluster/parcels", visit);
+}
 
 Status prepare_new_founding(const std::string& data, const ClusterConfig& config) {
   if (exists(concat(data, "/", kFoundAgainFile))) return found_again(data, config);

@@ -14,7 +14,18 @@ namespace ahead::server::cluster {
 // damaged. With kFoundFile and no `data`/cluster, it recovers what the log's hard links have.
 Status prepare_new_founding(const std::string& data, const ClusterConfig& config);
 
-// What that did to this store, unless the store has been through a founding since.
+// As Log::read(), for a log that has stopped.
+using ReadOldLog = std::function<Result<std::vector<std::string>>(Position after)>;
+// Is shown a store that has been given all of its log.
+using VisitOldLog = std::function<void(const Store&, const ReadOldLog&)>;
+// Only the playing, for a server that will found nothing. It removes no log.
+Status play_old_logs(const std::string& data, const ClusterConfig& config,
+                     const VisitOldLog& visit);
+
+// Leaves the folder, and any within it on which an operator has mounted a disk.
+Status empty_folder(const std::string& folder);
+
+// What a recovery did to this store, unless the store has been through a founding since.
 std::optional<Recovery> recovery_of(const Store& store);
 
 }  // namespace ahead::server::cluster

@@ -99,31 +99,6 @@ Result<bool> exists(const std::string& path) {
   return errno == ENOENT || errno == ENOTDIR ? Result(false) : system_error(path);
 }
 
-Status replay_local_log(const std::string& data) {
-  struct Feeder final : LogListener {
-    void committed(Position first, std::vector<std::string> entries) override {
-      if (applied) applied = store->apply(first, entries);
-    }
-    void lead(Epoch, Position) override { done.set_value(applied); }
-    void follow(const Guidance&) override {}
-    void failed(const Error& error) override { done.set_value(error); }
-
-    std::unique_ptr<Store> store;
-    Status applied;
-    std::promise<Status> done;
-  } feeder;
-  AHEAD_TRY(assign(feeder.store, Store::open(data + "/store")));
-  AHEAD_TRY(claim_log(data, feeder.store->applied()));
-  const auto log = LocalLog::open(data + "/log");
-  AHEAD_TRY(log);
-  std::future<Status> replayed = feeder.done.get_future();
-  (*log)->start(feeder.store->applied(), feeder);
-  AHEAD_TRY(replayed.get());
-  (*log)->stop();
-  AHEAD_TRY(feeder.store->flush());
-  return part_from_log(data, feeder.store->applied());
-}
-
 Status reinstate_in_store(const std::string& folder, const Membership& founders) {
   const auto store = Store::open(folder);
   AHEAD_TRY(store);
@@ -178,6 +153,33 @@ bool reinstate(VolumeTable& table, const Membership& founders) {
   return 0 < std::erase_if(table.revocations, [&](const Revoke& order) {
            return order.is_of_server() && founders.find(order.serial);
          });
+}
+
+Status replay_local_log(const std::string& data, const VisitOldLog& visit) {
+  struct Feeder final : LogListener {
+    void committed(Position first, std::vector<std::string> entries) override {
+      if (applied) applied = store->apply(first, entries);
+    }
+    void lead(Epoch, Position) override { done.set_value(applied); }
+    void follow(const Guidance&) override {}
+    void failed(const Error& error) override { done.set_value(error); }
+
+    std::unique_ptr<Store> store;
+    Status applied;
+    std::promise<Status> done;
+  } feeder;
+  AHEAD_TRY(assign(feeder.store, Store::open(data + "/store")));
+  AHEAD_TRY(claim_log(data, feeder.store->applied()));
+  const auto log = LocalLog::open(data + "/log");
+  AHEAD_TRY(log);
+  if (visit) (*log)->keep_all();
+  std::future<Status> replayed = feeder.done.get_future();
+  (*log)->start(feeder.store->applied(), feeder);
+  AHEAD_TRY(replayed.get());
+  if (visit) visit(*feeder.store, [&](Position after) { return (*log)->read(after, 8 * kMiB); });
+  (*log)->stop();
+  AHEAD_TRY(feeder.store->flush());
+  return part_from_log(data, feeder.store->applied());
 }
 
 Status absorb_local_log(const std::string& data, const Membership& founders) {

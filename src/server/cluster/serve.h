@@ -3,6 +3,7 @@
 
 #include <stop_token>
 
+#include "server/cluster/log_recovery.h"
 #include "server/cluster/node.h"
 #include "server/frontend/server.h"
 
@@ -18,8 +19,10 @@ struct Instance {
 
 Status serve_alone(const Instance& instance, std::stop_token stop);
 
-// Brings the store in `data` up to date from a single server's log, if there is one, and removes
-// that. The server may have been killed, and a cluster is to be founded on its store. A server's
+// Brings the store in `data` up to date from a single server's log.
+Status replay_local_log(const std::string& data, const VisitOldLog& visit = {});
+// Does that if there is such a log, and removes
+// it. The server may have been killed, and a cluster is to be founded on its store. A server's
 // serial number is just its number, so whatever revokes one of the `founders` is dropped: it meant
 // another server, under the old authority.
 Status absorb_local_log(const std::string& data, const Membership& founders);

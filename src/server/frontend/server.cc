@@ -10,6 +10,7 @@
 #include "base/program.h"
 #include "server/frontend/connection_handler.h"
 #include "server/frontend/departed_clients.h"
+#include "server/frontend/kept_log.h"
 #include "server/frontend/loop.h"
 #include "server/frontend/monitor.h"
 #include "server/frontend/new_share.h"
@@ -239,17 +240,15 @@ class RunningServer final : public Server, private LogListener {
     return entries;
   }
 
-  // The log forgets what it is to keep when the server ends. So it is told only of a position that
-  // a restart will find again.
   void note_standby() override {
     const auto standby = directory_.at_standby(config_.volume);
     if (standby && !is_moving_) recent_.drop_through(standby->position);
     const std::lock_guard lock(keeping_);
-    if (!standby && kept_after_) log_.keep_after(UINT64_MAX, 0);
-    if (!standby) return kept_after_.reset();
-    const Position wanted = standby->noted.value_or(kept_after_.value_or(store_.applied()));
-    if (!kept_after_ || wanted > *kept_after_)
-      log_.keep_after(kept_after_.emplace(wanted), config_.standby_log);
+    const auto wanted = log_to_keep(directory_, config_.volume, kept_after_, store_.applied());
+    if (!wanted && kept_after_) log_.keep_after(UINT64_MAX, 0);
+    if (!wanted) return kept_after_.reset();
+    if (!kept_after_ || *wanted > *kept_after_)
+      log_.keep_after(kept_after_.emplace(*wanted), config_.standby_log);
   }
 
   // A log that the standby has fallen out of keeps nothing more for it.

@@ -26,6 +26,8 @@ class LocalLog final : public Log {
 
   // Before start(): has_room() then asks the disk of this folder too.
   void needs_room_in(std::string folder) { disks_.push_back(std::move(folder)); }
+  // Before start(), which would drop what the store has.
+  void keep_all() { keep_after(segments_.empty() ? 0 : segments_.front() - 1, UINT64_MAX); }
 
   void start(Position applied, LogListener& listener) override;
   void stop() override;

@@ -1,9 +1,8 @@
 // What a server tells an administrator of its clients, and of their locks.
-#include <dirent.h>
-
 #include <ranges>
 
 #include "server/volumes/host.h"
+#include "server/volumes/paths.h"
 
 namespace ahead::server::volumes {
 namespace {
@@ -11,45 +10,8 @@ namespace {
 constexpr size_t kMostLocks = 20'000;
 constexpr size_t kMostBytesOfPaths = 8 * kMiB;
 
-// An inode knows its folder but not its name, so each folder on the way is read through, once.
-class Paths {
- public:
-  Paths(const State& state, std::set<Ino> files) : state_(state), files_(std::move(files)) {}
-
-  std::string of(Ino ino) {
-    std::string path;
-    while (!is_volume_root(ino) && path.size() < kMaxPath) {
-      const std::optional<InodeRow> row = state_.get(inode_key(ino));
-      if (!row || row->inode.links == 0 || row->homes.empty()) return "";
-      const Ino folder = row->homes.front().folder;
-      path.insert(0, "/" + names_in(folder)[ino]);
-      ino = folder;
-    }
-    return path.empty() ? "/" : path;
-  }
-
- private:
-  std::map<Ino, std::string>& names_in(Ino folder) {
-    const auto [known, is_new] = names_.try_emplace(folder);
-    std::map<Ino, std::string>& names = known->second;
-    if (!is_new) return names;
-    state_.scan(name_key(folder, ""), {}, [&](std::string_view key, std::string_view value) {
-      const std::optional<NameRow> name = state_.parse<NameRow>(value);
-      if (name && (name->type == DT_DIR || files_.contains(name->ino)))
-        names.emplace(name->ino, rest_of(key));
-      return name.has_value();
-    });
-    return names;
-  }
-
-  const State& state_;
-  const std::set<Ino> files_;
-  std::map<Ino, std::map<Ino, std::string>> names_;
-};
-
 Status add_locks(const State& state, Ino only, cluster::HeldLocks& all, size_t& bytes_of_paths) {
   const size_t first = all.locks.size();
-  std::set<Ino> files;
   std::map<StreamId, std::pair<uint32_t, SessionId>> holders;
   const std::string prefix =
       only == Ino::none ? prefix_of(Table::locks) : std::string(locks_key(only));
@@ -64,13 +26,12 @@ Status add_locks(const State& state, Ino only, cluster::HeldLocks& all, size_t& 
       }
       const auto [uid, session] = holders[lock.stream];
       all.locks.push_back({file, "", lock, uid, session});
-      files.insert(file);
     }
     return true;
   });
-  Paths paths(state, std::move(files));
+  Paths paths(state, "");
   for (size_t i = first; i < all.locks.size(); i++) {
-    all.locks[i].path = paths.of(all.locks[i].file);
+    all.locks[i].path = paths.of(all.locks[i].file).value_or("");
     if ((bytes_of_paths += all.locks[i].path.size()) < kMostBytesOfPaths) continue;
     all.has_more = true;
     all.locks.resize(i);

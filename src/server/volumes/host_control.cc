@@ -2,6 +2,7 @@
 #include "base/log.h"
 #include "server/volumes/host.h"
 #include "server/volumes/log_part.h"
+#include "server/volumes/paths.h"
 
 namespace ahead::server::volumes {
 namespace {
@@ -76,6 +77,17 @@ Status check_is_readable_at(FormatVersion version, const Resident& volume) {
   });
 }
 
+Result<std::vector<std::string>> paths_of(const cluster::GetPaths& get, const Resident& volume,
+                                          const VolumeTable& table) {
+  const VolumeEntry* const entry = table.find(volume.volume());
+  return volume.with_server([&](Server&, Store& store) {
+    Paths paths(store.latest(), entry ? entry->path : "");
+    std::vector<std::string> all;
+    for (const Ino ino : get.inos) all.push_back(paths.of(ino).value_or(""));
+    return Result(all);
+  });
+}
+
 }  // namespace
 
 // A standby copies a volume that has no root too, since a cut has that like any other.
@@ -90,13 +102,21 @@ Result<std::string> Host::feed(const std::string& name, const cluster::PeerCall&
     const std::lock_guard lock(mutex_);
     volume = base_;
   }
+  if (const auto* get = std::get_if<cluster::GetPaths>(&call.request); get && volume)
+    return encoded(paths_of(*get, *volume, *table()));
   if (!volume || !table()->has_standby()) return Error{EAGAIN, "it does not hold the volume"};
   if (const auto* get = std::get_if<cluster::GetLog>(&call.request)) {
     return encoded(volume->with_server([&](Server& server, Store& store) {
       const LineageRow lineage = store.latest().get(lineage_key()).value_or(LineageRow{});
-      return read_log_part(*get, lineage, store.applied(),
-                           std::bind_front(&Server::read_log, &server));
+      return read_log_part(*get, lineage, store.applied(), [&](Position after, size_t bytes) {
+        auto entry = site_.at_promotion().entry_after(volume->volume(), after);
+        return entry ? std::vector{*std::move(entry)} : server.read_log(after, bytes);
+      });
     }));
+  }
+  if (const auto* get = std::get_if<cluster::GetChunk>(&call.request)) {
+    const auto chunk = volume->lender().chunk(get->hash);
+    return encoded(chunk ? chunk : site_.at_promotion().chunk(volume->volume(), get->hash));
   }
   if (const auto* ask = std::get_if<cluster::LendSnapshot>(&call.request)) {
     AHEAD_TRY(check_is_readable_at(call.version, *volume));

@@ -53,7 +53,8 @@ Status serve(const std::string& path) {
   const std::stop_token stop = stop_at_signal();
   if (config.standby) {
     using namespace volumes::standby;
-    if (!is_promoted(config)) AHEAD_TRY(stand_by(config, stop));
+    if (!is_promoted(config))
+      AHEAD_TRY(stand_by(config, peers.value_or(cluster::ClusterConfig{}), stop));
     if (stop.stop_requested()) return {};
     AHEAD_TRY(take_up_promotion(config, peers));
   }

@@ -6,6 +6,7 @@
 #include "base/fd.h"
 #include "server/cluster/checksum.h"
 #include "wire/net/own_revocation.h"
+#include "wire/protocol/scratch.h"
 #include "wire/trust/authority.h"
 
 namespace ahead::server::volumes {
@@ -14,8 +15,6 @@ namespace {
 using namespace std::chrono_literals;
 using namespace cluster;
 
-constexpr char kClosedFile[] = "/closed-for-standby", kSupersededFile[] = "/superseded";
-constexpr char kAtStandbyFile[] = "/at-standby";
 constexpr auto kBetweenNotes = 5s;
 // However often it is asked, since each cut pauses every sequencer.
 constexpr auto kLeastBetweenCuts = 200ms;
@@ -78,6 +77,7 @@ std::optional<Directory::AtStandby> MainSite::at_standby(VolumeId volume) const 
   if (!table->has_standby()) return std::nullopt;
   const std::lock_guard lock(mutex_);
   if (!complete_ || complete_->standby != table->sites->standby) return Directory::AtStandby{};
+  if (is_left_out(*table, volume)) return Directory::AtStandby{UINT64_MAX, complete_->taken_at};
   const PlacedVolume* const placed = complete_->find(volume);
   Directory::AtStandby standby{placed ? placed->point.position : 0, complete_->taken_at};
   if (noted_ && noted_->standby == complete_->standby && noted_->find(volume))
@@ -88,6 +88,8 @@ std::optional<Directory::AtStandby> MainSite::at_standby(VolumeId volume) const 
 std::optional<Result<std::string>> MainSite::answer(const PeerRequest& request) {
   if (const auto* ask = std::get_if<AskSite>(&request)) return encoded(status(*ask));
   if (std::holds_alternative<AskCut>(request)) return encoded(take_cut());
+  if (const auto* ask = std::get_if<GetRowsAtCut>(&request))
+    return encoded(at_promotion_.rows(*ask));
   Status done;
   if (const auto* order = std::get_if<CloseSite>(&request)) {
     done = close(order->is_closed);
@@ -154,7 +156,8 @@ Result<SiteCut> MainSite::take_cut() {
               .standby = table->sites->standby};
   TakeCut wish;
   for (const VolumeEntry& entry : table->volumes) {
-    if (entry.is_vacant() || !table->find_group(entry.group)) continue;
+    if (entry.is_vacant() || !table->find_group(entry.group) || is_left_out(*table, entry.id))
+      continue;
     wish.volumes.push_back(entry.id);
     cut.volumes.push_back({entry.id, entry.path, entry.group, entry.moving_to, entry.generation});
   }
@@ -205,6 +208,7 @@ Status MainSite::halt(const std::string& writ) {
 // With a Tls of its own, since the server's refuses those whom the promotion has retired.
 void MainSite::keep_halting_former_site(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "fence");
+  const std::jthread tidying([&] { at_promotion_.tidy(stop); });
   while (premises_.directory.table()->site() == 0) {
     if (!rest(stop, 100ms)) return;
   }

@@ -9,9 +9,12 @@
 
 #include "server/volumes/cut_links.h"
 #include "server/volumes/resident.h"
+#include "server/volumes/standby/at_promotion.h"
 
 namespace ahead::server::volumes {
 
+inline constexpr char kClosedFile[] = "/closed-for-standby", kSupersededFile[] = "/superseded";
+inline constexpr char kAtStandbyFile[] = "/at-standby";
 // In the data folder of a promoted server: see cluster::AskSite::wants_lost_paths.
 inline constexpr char kLostPathsFile[] = "/lost-paths";
 
@@ -30,11 +33,13 @@ class MainSite {
 
   bool is_closed() const { return is_closed_; }
   std::optional<Directory::AtStandby> at_standby(VolumeId volume) const;
+  standby::AtPromotion& at_promotion() { return at_promotion_; }
   // Nothing if the request is not about sites.
   std::optional<Result<std::string>> answer(const cluster::PeerRequest& request);
   // Ends the server if the writ is a later site's.
   Status halt(const std::string& writ);
-  // For a promoted server. Returns once each server of the site before it has seen the writ.
+  // For a promoted server. Returns once each server of the site before it has seen the writ, and
+  // nothing more is kept for them.
   void keep_halting_former_site(std::stop_token stop);
 
  private:
@@ -57,6 +62,8 @@ class MainSite {
   mutable std::mutex mutex_;
   std::optional<cluster::SiteCut> complete_, noted_;
   Clock::time_point next_note_;
+
+  standby::AtPromotion at_promotion_{premises_.config.data, premises_.directory};
 };
 
 }  // namespace ahead::server::volumes

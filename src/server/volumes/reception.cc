@@ -21,7 +21,7 @@ bool only_reads(const cluster::PeerRequest& request) {
   using namespace cluster;
   if (const auto* exchange = std::get_if<ExchangeTables>(&request)) return !exchange->offered;
   return is_any_of<AskSite, AskCut, TellCuts, GetLog, GetChunk, LendSnapshot, ReadSnapshot,
-                   ReturnSnapshot>(request);
+                   ReturnSnapshot, GetRowsAtCut>(request);
 }
 
 }  // namespace

@@ -95,6 +95,13 @@ struct Kit {
                             place + " is set up with other credentials, and was left as it is"};
     const auto present = Credentials::load(place + "/credentials");
     const bool has_ours = present && present->certificate == credentials.certificate;
+    // A server of the old site keeps its data: see server/volumes/standby/former_site.h.
+    const bool returns = follower && exists(place + "/data/superseded");
+    if (returns && !has_ours) {
+      if (exists(settings_in(place)))
+        AHEAD_TRY(rename_path(settings_in(place), settings_in(place) + ".former"));
+      AHEAD_TRY(remove_tree(place + "/credentials"));
+    }
     if (exists(settings_in(place))) {
       if (!has_ours) return is_anothers;
       const auto in_force = read_file(settings_in(place));
@@ -111,7 +118,7 @@ struct Kit {
     const auto key = read_file(concat(place, "/credentials/", Credentials::kKeyFile));
     if (!key && key.error().code != ENOENT) return key.error();
     if (key && *key != credentials.key && !has_ours) return is_anothers;
-    AHEAD_TRY(check_has_no_data(place));
+    if (!returns) AHEAD_TRY(check_has_no_data(place));
     AHEAD_TRY(make_folder(place));
     AHEAD_TRY(credentials.save(place + "/credentials"));
     if (follower) AHEAD_TRY(follower->save(place + "/credentials/follower"));

@@ -6,11 +6,15 @@
 
 #include "base/durable.h"
 #include "base/log.h"
+#include "base/printable.h"
 #include "base/units.h"
 #include "server/cluster/peers/config.h"
 #include "tools/admin/commands.h"
+#include "tools/admin/scratch_volumes.h"
+#include "tools/control/drill.h"
 #include "tools/control/promotion.h"
 #include "tools/control/survey.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::tools {
 namespace {
@@ -27,6 +31,26 @@ std::string time_of_day(Time time) {
   return concat(std::put_time(gmtime_r(&seconds, &parts), "%FT%TZ"));
 }
 
+Status write_folder(const NewStandbyGroup& group, size_t index) {
+  const GroupEntry& entry = group.entry();
+  const auto peers = peer_addresses_for(entry.servers);
+  AHEAD_TRY(peers);
+  const std::string folder = concat(group.site_folder(), "/server-", entry.numbers[index]);
+  const Address address = *Address::parse(entry.servers[index]);
+  AHEAD_TRY(make_folder(folder + "/data"));
+  AHEAD_TRY(group.write_credentials(index, folder + "/credentials"));
+  std::string text = concat("listen = '", listening(address).text(), "'\ndata = 'data'\n",
+                            "credentials = 'credentials'\nroot_owner = 0\nroot_group = 0\n");
+  for (const std::string& line : group.settings(index, group.main_servers(), *peers))
+    text += line + "\n";
+  AHEAD_TRY(replace_file(folder + "/server.toml", text));
+  std::cout << "Copy " << folder << " to " << address.host << ".\n";
+  return {};
+}
+
+constexpr char kSetItUp[] =
+    "There, run `ahead setup` on it as root, or `ahead server --config server.toml` in it.\n";
+
 Status add(const Arguments& arguments) {
   const auto turn = await_turn(arguments);
   AHEAD_TRY(turn);
@@ -38,21 +62,26 @@ Status add(const Arguments& arguments) {
   std::ranges::transform(*peers, std::back_inserter(servers), client_address_for);
   const auto added = NewStandbyGroup::enlist(arguments, *group, servers);
   AHEAD_TRY(added);
-  for (size_t i = 0; i < servers.size(); i++) {
-    const std::string folder = concat(added->site_folder(), "/server-", added->entry().numbers[i]);
-    const Address address = *Address::parse(servers[i]);
-    AHEAD_TRY(make_folder(folder + "/data"));
-    AHEAD_TRY(added->write_credentials(i, folder + "/credentials"));
-    std::string text = concat("listen = '", listening(address).text(), "'\ndata = 'data'\n",
-                              "credentials = 'credentials'\nroot_owner = 0\nroot_group = 0\n");
-    for (const std::string& line : added->settings(i, added->main_servers(), *peers))
-      text += line + "\n";
-    AHEAD_TRY(replace_file(folder + "/server.toml", text));
-    std::cout << "Copy " << folder << " to " << address.host << ".\n";
-  }
-  std::cout
-      << "There, run `ahead setup` on it as root, or `ahead server --config server.toml` in it.\n"
-      << "They copy group " << *group << ". `ahead standby status` shows when they have it all.\n";
+  for (size_t i = 0; i < servers.size(); i++) AHEAD_TRY(write_folder(*added, i));
+  std::cout << kSetItUp << "They copy group " << *group
+            << ". `ahead standby status` shows when they have it all.\n";
+  return {};
+}
+
+Status replace(const Arguments& arguments) {
+  const auto turn = await_turn(arguments);
+  AHEAD_TRY(turn);
+  const auto number = arguments.number("NUMBER", 1, UINT32_MAX);
+  AHEAD_TRY(number);
+  const auto peer = peer_addresses_for({arguments.text("HOST")});
+  AHEAD_TRY(peer);
+  const std::string address = client_address_for(peer->front());
+  const auto group = NewStandbyGroup::replace(arguments, *number, address);
+  AHEAD_TRY(group);
+  const std::vector<std::string>& servers = group->entry().servers;
+  AHEAD_TRY(write_folder(*group, std::ranges::find(servers, address) - servers.begin()));
+  std::cout << kSetItUp << "Server " << *number
+            << " follows no more. Stop it once `ahead standby status` has ceased to list it.\n";
   return {};
 }
 
@@ -97,6 +126,7 @@ Status status(const Arguments& arguments) {
   AHEAD_TRY(standby);
   main->ask(AskSite{.wants_cut = true}, 2s);
   standby->ask(AskSite{}, 2s);
+  standby->forget_replaced();
   const std::optional<SiteCut> cut = standby->complete() ? standby->complete() : main->complete();
   const auto lag = std::max(wall_time() - std::chrono::nanoseconds(cut ? cut->taken_at : 0), 0ns);
   const GroupId silent = cut ? standby->silent_group(cut->standby) : 0;
@@ -105,15 +135,19 @@ Status status(const Arguments& arguments) {
     all["lag_seconds"] = cut ? nlohmann::ordered_json(lag / 1.0s) : nullptr;
     all["servers"] = nlohmann::ordered_json::array();
     for (const auto& [number, address, status] : standby->servers)
-      all["servers"].push_back(
-          {{"number", number}, {"address", address}, {"state", state_of(status)}});
+      all["servers"].push_back({{"number", number},
+                                {"address", address},
+                                {"state", state_of(status)},
+                                {"drill", status ? status->drill : ""}});
     std::cout << all.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
   } else {
     std::cout << (*site == 0 ? "The main site" : concat("The promoted site (number ", *site, ")"))
               << ' ' << state_of_main(*main) << ".\n";
     for (const auto& [number, address, status] : standby->servers) {
       std::cout << "Standby server " << std::left << std::setw(4) << number << std::setw(24)
-                << address << ' ' << state_of(status) << '\n';
+                << address << ' ' << state_of(status)
+                << (status && !status->drill.empty() ? "; a drill at " + status->drill : "")
+                << '\n';
     }
     if (standby->servers.empty()) std::cout << "There is no standby.\n";
     if (cut && !standby->servers.empty()) {
@@ -131,7 +165,8 @@ Status status(const Arguments& arguments) {
 
 void say_what_is_lacking(const Promotion& promotion) {
   if (promotion.is_whole) {
-    std::cout << "The old site had handed over all that was saved.\n";
+    std::cout << "The old site had handed over all that was saved"
+              << (promotion.emptied.empty() ? "" : ", but for scratch volumes") << ".\n";
     return;
   }
   std::cout << "It has all that was saved before " << time_of_day(promotion.cut_at)
@@ -153,20 +188,65 @@ Status promote(const Arguments& arguments) {
             << arguments.text("DIR") << " stands for it.\n";
   say_what_is_lacking(*promotion);
   if (!promotion->is_whole) std::cout << "`ahead standby lost` names those changes.\n";
+  if (const Status made = make_scratch_volumes_again(arguments); !made)
+    return Error{made.error().code,
+                 "a scratch volume is missing; run this again: " + made.error().message};
   return {};
 }
 
-// A name may hold any byte, and a line of the list must be one path.
-std::string printable(const std::string& path) {
-  std::string text;
-  for (const unsigned char byte : path) {
-    if (byte >= ' ' && byte != '\\' && byte != 0x7f) {
-      text += static_cast<char>(byte);
-    } else {
-      text += concat("\\", std::oct, std::setfill('0'), std::setw(3), unsigned{byte});
-    }
+Status drill(const Arguments& arguments) {
+  if (arguments.has("--stop") == arguments.has("COPY"))
+    return Error{EINVAL, "name a new folder for the copy, or give --stop"};
+  const auto turn = await_turn(arguments);
+  AHEAD_TRY(turn);
+  if (arguments.has("--stop")) {
+    AHEAD_TRY(stop_drill(arguments));
+    std::cout << "No drill runs, and what was written to its copy is gone.\n";
+    return {};
   }
-  return text;
+  const auto cut_at = start_drill(arguments);
+  AHEAD_TRY(cut_at);
+  const std::string folder = arguments.text("COPY");
+  const Arguments copy({{"DIR", {folder}}, {"--patience", arguments.list("--patience")}});
+  if (const auto served = await_promoted_site(copy); !served) {
+    return Error{EIO,
+                 concat("the copy does not serve: see data/drill/log on the standby's servers, ",
+                        "and end it with --stop (", served.error().message, ")")};
+  }
+  AHEAD_TRY(make_scratch_volumes_again(copy));
+  std::cout << "The copy serves, and has all that was saved before " << time_of_day(*cut_at)
+            << ".\n"
+            << folder << " stands for it: `ahead user add " << folder << " NAME` makes a client.\n"
+            << "End it with `ahead standby drill " << arguments.text("DIR") << " --stop`.\n";
+  return {};
+}
+
+using LostPaths = std::map<std::string, std::set<uint32_t>>;  // with the uids that have said so
+
+// A client that has been restarted knows some of its files only by their inodes.
+void find_names(LostPaths& paths, const VolumeTable& table, Caller& caller) {
+  const std::string prefix = concat("/", kByInodeFolder, "/");
+  std::map<VolumeId, std::map<Ino, std::vector<std::string>>> nameless;
+  for (const auto& [path, uids] : paths) {
+    if (!path.starts_with(prefix)) continue;
+    const Ino ino{std::strtoull(&path[prefix.size()], nullptr, 10)};
+    nameless[volume_of(ino)][ino].push_back(path);
+  }
+  for (const auto& [volume, some] : nameless) {
+    GetPaths ask;
+    for (const auto& [ino, unused] : some) ask.inos.push_back(ino);
+    caller.ask_until(control_addresses(table.servers_of(volume), feed_of(volume)), ask, 30s,
+                     [&](const std::vector<std::string>& found) {
+                       for (size_t i = 0; i < std::min(found.size(), ask.inos.size()); i++) {
+                         for (const std::string& path : nameless[volume][ask.inos[i]]) {
+                           if (found[i].empty()) continue;
+                           const size_t rest = std::min(path.find('/', prefix.size()), path.size());
+                           paths[found[i] + path.substr(rest)].merge(paths.extract(path).mapped());
+                         }
+                       }
+                       return true;
+                     });
+  }
 }
 
 Status lost(const Arguments& arguments) {
@@ -175,8 +255,8 @@ Status lost(const Arguments& arguments) {
   const auto table = read_volume_table(arguments, **link);
   AHEAD_TRY(table);
   if (table->site() == 0) return Error{ENOENT, "no standby has been promoted"};
-  std::map<std::string, std::set<uint32_t>> paths;  // with the uids that have said so
-  std::string incomplete;
+  LostPaths paths;
+  std::string incomplete, exports;
   for (ListLosses question;;) {
     const auto reply = (*link)->ask(question);
     AHEAD_TRY(reply);
@@ -198,6 +278,16 @@ Status lost(const Arguments& arguments) {
     for (const std::string& path : status ? status->lost_paths : std::vector<std::string>())
       paths[path];
   }
+  find_names(paths, *table, *site->caller);
+  auto returned = SiteSurvey::of(arguments, table->site() + 1);
+  AHEAD_TRY(returned);
+  returned->ask(AskSite{.wants_lost_paths = true}, 5s);
+  for (const auto& [number, address, status] : returned->servers) {
+    if (!status || status->exported_to.empty()) continue;
+    for (const std::string& path : status->lost_paths) paths[path];
+    exports += concat("Server ", number, " at ", address, " has the old site's files in ",
+                      status->exported_to, ".\n");
+  }
   const Promotion& promotion = *table->sites->promotion;
   say_what_is_lacking(promotion);
   if (!promotion.is_whole || !paths.empty()) {
@@ -209,7 +299,7 @@ Status lost(const Arguments& arguments) {
     for (const uint32_t uid : uids) std::cout << (uid == *uids.begin() ? "\tuid " : ", ") << uid;
     std::cout << '\n';
   }
-  std::cout << incomplete;
+  std::cout << incomplete << exports;
   return {};
 }
 
@@ -218,6 +308,7 @@ Status lost(const Arguments& arguments) {
 std::vector<Command> standby_commands() {
   const Parameter folder = {"DIR", "The folder that `ahead cluster init` made"};
   const Parameter patience = {"--patience TIME", "How long to wait for the servers", "60s"};
+  const Parameter volume = {"PATH", "The volume's root, from the share's"};
   return {
       {"standby", "Keep a second site that is seconds behind, and promote it"},
       {"standby add",
@@ -227,7 +318,34 @@ std::vector<Command> standby_commands() {
         {"--group G", "The group whose volumes they hold", "1"},
         patience},
        add},
-      {"standby remove", "Give the standby up", {folder, patience}, remove},
+      {"standby remove",
+       "Give the standby up, or the old site's return",
+       {folder, patience},
+       remove},
+      {"standby replace",
+       "Make a folder for a server that takes the place of one of the standby's, at another "
+       "address",
+       {folder,
+        {"NUMBER", "As `ahead standby status` shows it"},
+        {"HOST", "The new server's name or address, and if not 7440, its first of four ports"},
+        patience},
+       replace},
+      {"standby exclude",
+       "Leave a scratch volume out of the standby. A promotion makes it again, empty",
+       {folder, volume, patience},
+       exclude_from_standby},
+      {"standby include",
+       "Have the standby hold such a volume again",
+       {folder, volume, patience},
+       include_in_standby},
+      {"standby drill",
+       "Serve a copy of the share beside the standby, without disturbing either site",
+       {folder,
+        {"[COPY]", "A new folder, which stands for the copy as DIR does for the share"},
+        {"--port N", "Of the copy's servers", "7450"},
+        {"--stop", "End the drill, and delete its copy"},
+        patience},
+       drill},
       {"standby status",
        "Show which site serves, and how far the other is behind",
        {folder, {"--json", "Print it as JSON"}},

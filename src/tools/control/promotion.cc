@@ -1,7 +1,7 @@
 #include "tools/control/promotion.h"
 
 #include <iostream>
-#include <random>
+#include <ranges>
 
 #include "base/durable.h"
 #include "base/log.h"
@@ -25,14 +25,6 @@ Status retry_for(Clock::duration patience, const std::function<Status()>& attemp
   for (const auto end = Clock::now() + patience;; std::this_thread::sleep_for(kPause)) {
     if (Status done = attempt(); done || Clock::now() > end) return done;
   }
-}
-
-Status check_all_answer(const SiteSurvey& site) {
-  for (const SiteSurvey::Server& server : site.servers) {
-    if (!server.status)
-      return Error{EAGAIN, concat("server ", server.number, ": ", server.status.error().message)};
-  }
-  return {};
 }
 
 void forget_silent(SiteSurvey& site) {
@@ -84,7 +76,6 @@ class Promoter {
   Result<SiteCut> freeze_standby();
   Result<PromoteStandby> draw_up_order(const SiteCut& cut, bool is_whole) const;
   Status deliver(PromoteStandby order);
-  Result<Promotion> await_service() const;
   void undo();
 
   const Arguments& arguments_;
@@ -95,7 +86,7 @@ class Promoter {
 
 Result<Promotion> Promoter::promote() {
   if (standby_.servers.empty() && site_ == 0) return Error{ENOENT, "the share has no standby"};
-  if (standby_.servers.empty()) return await_service();
+  if (standby_.servers.empty()) return await_promoted_site(arguments_);
   const auto saved = read_file(order_file());
   if (!saved && saved.error().code != ENOENT) return saved.error();
   std::optional<PromoteStandby> order = saved ? decode<PromoteStandby>(*saved) : std::nullopt;
@@ -111,7 +102,7 @@ Result<Promotion> Promoter::promote() {
     return Error{EAGAIN,
                  "the promotion is not finished; run this again: " + delivered.error().message};
   AHEAD_TRY(set_serving_site(arguments_.text("DIR"), site_ + 1));
-  return await_service();
+  return await_promoted_site(arguments_);
 }
 
 Result<PromoteStandby> Promoter::decide() {
@@ -127,7 +118,8 @@ Result<PromoteStandby> Promoter::decide() {
 Result<SiteCut> Promoter::muster_standby() {
   std::ignore = retry_for(kForStragglers, [this] {
     standby_.ask(AskSite{}, kAnswerWithin);
-    return check_all_answer(standby_);
+    standby_.forget_replaced();
+    return standby_.check_all_answer();
   });
   for (const SiteSurvey::Server& server : standby_.servers) {
     if (server.status && !server.status->is_standby)
@@ -172,7 +164,7 @@ Result<bool> Promoter::close_main_site(const SiteCut& cut) {
   const auto ask_each = [this](const auto& request) -> Status {
     const Status answered = retry_for(kForStragglers, [&] {
       main_.ask(request, kAnswerWithin);
-      return check_all_answer(main_);
+      return main_.check_all_answer();
     });
     if (answered) return {};
     return Error{EHOSTDOWN,
@@ -211,7 +203,7 @@ Status Promoter::hand_over_last_cut(Clock::duration patience) {
 Result<SiteCut> Promoter::freeze_standby() {
   const auto freeze = [this](const std::optional<SiteCut>& cut) {
     standby_.ask(FreezeStandby{true, cut}, kAnswerWithin);
-    return check_all_answer(standby_);
+    return standby_.check_all_answer();
   };
   AHEAD_TRY(retry_for(kForStragglers, [&] { return freeze(std::nullopt); }));
   const std::optional<SiteCut> cut = standby_.complete();
@@ -220,7 +212,7 @@ Result<SiteCut> Promoter::freeze_standby() {
   std::ignore = retry_for(kForStragglers, [&] {
     return freeze(cut) ? check_is_held(standby_, *cut, true) : Error{EAGAIN};
   });
-  AHEAD_TRY(check_all_answer(standby_));
+  AHEAD_TRY(standby_.check_all_answer());
   AHEAD_TRY(check_is_held(standby_, *cut, false));
   return *cut;
 }
@@ -228,16 +220,8 @@ Result<SiteCut> Promoter::freeze_standby() {
 Result<PromoteStandby> Promoter::draw_up_order(const SiteCut& cut, bool is_whole) const {
   const auto authority = Authority::load(authority_of(arguments_));
   AHEAD_TRY(authority);
-  std::random_device random;
-  PromoteStandby order{.promotion = {.site = site_ + 1,
-                                     .cut_at = cut.taken_at,
-                                     .promoted_at = wall_time().count(),
-                                     .is_whole = is_whole},
-                       .cut = cut,
-                       .term = TermId{uint64_t{random()} << 32 | random() | 1}};
-  AHEAD_TRY(assign(order.promotion.writ, authority->issue_writ(cut.share, site_ + 1)));
-  for (const PlacedVolume& volume : cut.volumes)
-    order.promotion.points.push_back({volume.id, volume.point});
+  PromoteStandby order;
+  AHEAD_TRY(assign(order, draft_order(*authority, cut, is_whole)));
   // Somebody may have been revoked since the cut.
   AHEAD_TRY(assign(order.revocations, revocations_noted_in(authority_of(arguments_))));
   auto retired = Survey::groups_in(arguments_.text("DIR"));
@@ -262,6 +246,11 @@ Result<PromoteStandby> Promoter::draw_up_order(const SiteCut& cut, bool is_whole
       numbers.insert(group.numbers[i]);
     }
   }
+  const auto listed = addresses_in(folder_of_site(arguments_.text("DIR"), site_ + 1));
+  AHEAD_TRY(listed);
+  for (const auto& [number, address] : *listed) {
+    if (!has_server(cut.standby, number)) numbers.insert(number);
+  }
   numbers.erase(0);
   for (const ServerId number : numbers) order.revocations.push_back({.serial = number});
   return order;
@@ -275,6 +264,13 @@ Status Promoter::deliver(PromoteStandby order) {
     std::cerr << "Server " << number
               << " has not answered, and is no part of the new site. Replace it "
               << "with `ahead cluster add`.\n";
+  }
+  // So is one that has been replaced, or that was added after the cut.
+  const auto listed = addresses_in(folder);
+  AHEAD_TRY(listed);
+  for (const ServerId number : *listed | std::views::keys) {
+    if (has_server(order.cut.standby, number) && std::ranges::count(order.left_out, number) == 0)
+      continue;
     std::erase_if(standby_.servers, [&](const auto& server) { return server.number == number; });
     AHEAD_TRY(remove_tree(concat(folder, "/addresses/", number)));
   }
@@ -294,23 +290,9 @@ Status Promoter::deliver(PromoteStandby order) {
       const auto& status = standby_.servers[i].status = asked[i].wait(kAnswerWithin);
       have_all_begun &= status && !status->is_standby;
     }
-    AHEAD_TRY(check_all_answer(standby_));
+    AHEAD_TRY(standby_.check_all_answer());
     return have_all_begun ? Status() : Error{EAGAIN, "its servers are still applying the cut"};
   });
-}
-
-Result<Promotion> Promoter::await_service() const {
-  std::optional<Promotion> promotion;
-  const Status served = retry_for(patience_, [&]() -> Status {
-    const auto survey = VolumeSurvey::take(arguments_, false);
-    AHEAD_TRY(survey);
-    if (survey->table.site() == 0) return Error{EAGAIN, "its groups are still being founded"};
-    promotion = survey->table.sites->promotion;
-    return survey->check_served();
-  });
-  if (served) return *promotion;
-  return Error{served.error().code, "the standby is promoted, but does not serve everything yet: " +
-                                        served.error().message};
 }
 
 void Promoter::undo() {
@@ -328,8 +310,8 @@ Status Promoter::cancel() {
       std::ranges::any_of(standby_.servers, is_promoted))
     return Error{EALREADY, "it is too late for that: finish the promotion"};
   undo();
-  AHEAD_TRY(check_all_answer(main_));
-  return check_all_answer(standby_);
+  AHEAD_TRY(main_.check_all_answer());
+  return standby_.check_all_answer();
 }
 
 }  // namespace
@@ -338,6 +320,25 @@ Result<Promotion> promote_standby(const Arguments& arguments) {
   auto promoter = Promoter::begin(arguments);
   AHEAD_TRY(promoter);
   return promoter->promote();
+}
+
+Result<Promotion> await_promoted_site(const Arguments& arguments) {
+  const auto patience = arguments.duration("--patience");
+  AHEAD_TRY(patience);
+  std::optional<Promotion> promotion;
+  const Status served = retry_for(*patience, [&]() -> Status {
+    auto survey = VolumeSurvey::take(arguments, false);
+    AHEAD_TRY(survey);
+    if (survey->table.site() == 0) return Error{EAGAIN, "its groups are still being founded"};
+    promotion = survey->table.sites->promotion;
+    std::erase_if(survey->rows, [&](const VolumeSurvey::Row& row) {
+      return std::ranges::count(promotion->emptied, row.entry.id) > 0;
+    });
+    return survey->check_served();
+  });
+  if (served) return *promotion;
+  return Error{served.error().code, "the standby is promoted, but does not serve everything yet: " +
+                                        served.error().message};
 }
 
 Status cancel_promotion(const Arguments& arguments) {

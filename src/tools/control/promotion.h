@@ -13,8 +13,10 @@
 namespace ahead::tools {
 
 // The command must have --old-site-is-off, --with-few and --patience. Returns once users can use
-// every volume.
+// every volume that the standby held.
 Result<Promotion> promote_standby(const Arguments& arguments);
 Status cancel_promotion(const Arguments& arguments);
+// For a DIR whose servers have their orders. It does not wait for scratch volumes.
+Result<Promotion> await_promoted_site(const Arguments& arguments);
 
 }  // namespace ahead::tools

@@ -144,8 +144,8 @@ Status server(const Lab& named, const Arguments& arguments) {
 }
 
 Status site(const Lab& lab, const Arguments& arguments) {
-  return act_on_site(lab, arguments.text("SITE"), arguments.text("ACTION"),
-                     arguments.list("--set"));
+  return act_on_site(lab, arguments.text("SITE"), arguments.text("--servers"),
+                     arguments.text("ACTION"), arguments.list("--set"));
 }
 
 Status daemon(const Lab& lab, const Arguments& arguments) {
@@ -231,9 +231,8 @@ std::vector<Command> lab_commands() {
        "Act on all servers of a site, or on the link between the two",
        {folder,
         {"SITE", "main or standby, as they were when the lab was made"},
-        {"ACTION",
-         "A server's; cut or heal; or follow, which makes it the other's standby, with empty "
-         "disks"},
+        {"ACTION", "A server's; cut or heal; or follow, which makes it the other's standby"},
+        {"--servers WHICH", "For a server's action: only these of the site", "all"},
         setting},
        in_lab(site)},
       {"daemon",

@@ -11,12 +11,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Status empty_server(const Lab& site, int server) {
+// One that has served keeps its data, and must first have heard of the promotion.
+Status retire_server(const Lab& site, int server) {
   const std::string folder = site.server_folder(server);
-  site.server(server).kill();
-  if (::access((folder + "/data").c_str(), F_OK) == 0) {
-    AHEAD_TRY(remove_tree(folder + "/former-data"));
-    AHEAD_TRY(rename_path(folder + "/data", folder + "/former-data"));
+  const auto has = [&](const char* name) { return ::access((folder + name).c_str(), F_OK) == 0; };
+  const Part part = site.server(server);
+  part.kill();
+  if (!has("/data/volumes/table")) {
+    AHEAD_TRY(remove_tree(folder + "/data"));
+  } else if (!has("/data/superseded")) {
+    AHEAD_TRY(part.start({"ahead-server", "--config", folder + "/server.toml"}));
+    const Status heard =
+        part.await("hear of the promotion", 100s, [&] { return has("/data/superseded"); });
+    if (!has("/data/superseded")) return heard;
+    part.kill();
   }
   AHEAD_TRY(remove_tree(folder + "/credentials"));
   return make_folder(folder + "/data");
@@ -36,7 +44,7 @@ Status create_group(Lab& site, int group, const std::vector<std::string>& main,
   for (size_t i = 0; i < servers.size(); i++) {
     const int server = before + 1 + static_cast<int>(i);
     const std::string folder = site.server_folder(server);
-    AHEAD_TRY(empty_server(site, server));
+    AHEAD_TRY(retire_server(site, server));
     AHEAD_TRY(added->write_credentials(i, folder + "/credentials"));
     std::vector<std::string> lines = common_settings(site, server, settings);
     std::ranges::copy(added->settings(i, main, peers), std::back_inserter(lines));
@@ -59,7 +67,7 @@ Status await_first_cut(const Lab& site) {
   return site.server(1).await("get a complete cut", 100s, [&] {
     survey->ask(server::cluster::AskSite{}, 1s);
     return std::ranges::all_of(survey->servers, [](const SiteSurvey::Server& server) {
-      return server.status && server.status->complete &&
+      return server.status && server.status->complete && server.status->trouble.empty() &&
              std::ranges::all_of(server.status->mirrors,
                                  &server::cluster::MirrorStatus::holds_complete_cut);
     });
@@ -87,8 +95,8 @@ Result<Lab> serving_site_of(const Lab& lab) {
   return *site % 2 == 0 ? lab : Lab::open(lab.second_site().folder);
 }
 
-Status act_on_site(const Lab& lab, const std::string& name, const std::string& action,
-                   const std::vector<std::string>& settings) {
+Status act_on_site(const Lab& lab, const std::string& name, const std::string& which,
+                   const std::string& action, const std::vector<std::string>& settings) {
   if (!lab.has_second_site)
     return Error{EINVAL, "this needs a lab that was started with --standby-rtt"};
   if (name != "main" && name != "standby")
@@ -100,7 +108,9 @@ Status act_on_site(const Lab& lab, const std::string& name, const std::string& a
   }
   const auto site = name == "main" ? lab : Lab::open(lab.second_site().folder);
   AHEAD_TRY(site);
-  if (action != "follow") return act_on_servers(*site, *choose_servers(*site, "all"), action);
+  const auto servers = choose_servers(*site, which);
+  AHEAD_TRY(servers);
+  if (action != "follow") return act_on_servers(*site, *servers, action);
   const auto serving = serving_site_of(lab);
   AHEAD_TRY(serving);
   if (serving->folder == site->folder) return Error{EINVAL, "that site serves"};

@@ -1,4 +1,5 @@
 """For labs that have a standby site."""
+import contextlib
 import json
 import subprocess
 import threading
@@ -73,3 +74,24 @@ class Writer:
         self._reader.join(100)
         assert not self._reader.is_alive(), "the job goes on"
         assert self.job.process.wait(100) == status, self.job.errors
+
+
+def named_as_lost(lab):
+    return {line.split("\t")[0] for line in standby(lab, "lost").output.splitlines() if line.startswith("/")}
+
+
+def lose_main_site(lab):
+    """Returns a new client of the promoted one."""
+    lab.site("main", "wipe")
+    standby(lab, "promote --old-site-is-off")
+    return lab.client("later")
+
+
+@contextlib.contextmanager
+def running(kind, folder):
+    """A server or a client, from the folder that a command has made for it."""
+    with subprocess.Popen([BIN / "ahead", kind, "--config", folder / f"{kind}.toml"]) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()

@@ -6,16 +6,10 @@ import tomllib
 import pytest
 from harness import ahead, eventually
 from harness.lab import BIN
-from harness.rigs.standby import Writer, await_following, lines_of, metrics_of, on_standby, standby, states, sync, two_volumes
+from harness.rigs.standby import (Writer, await_following, lines_of, lose_main_site, metrics_of, on_standby, standby, states,
+                                  sync, two_volumes)
 
 pytestmark = pytest.mark.lab(servers=2, groups=2, standby_rtt="10ms")
-
-
-def lose_main_site(lab):
-    """Returns a new client of the promoted one."""
-    lab.site("main", "wipe")
-    standby(lab, "promote --old-site-is-off")
-    return lab.client("later")
 
 
 def copies(lab, server, volume):

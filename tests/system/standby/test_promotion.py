@@ -6,7 +6,7 @@ from harness import ahead, eventually
 from harness.job import Job
 from harness.lab import BIN
 from harness.rigs.spool import order, set_aside, start_writer
-from harness.rigs.standby import Writer, await_following, lines_of, on_standby, standby, states, sync, two_volumes
+from harness.rigs.standby import Writer, await_following, lines_of, named_as_lost, on_standby, standby, states, sync, two_volumes
 
 pytestmark = pytest.mark.lab(servers=2, groups=2, standby_rtt="10ms")
 
@@ -65,10 +65,7 @@ def test_a_lost_site_leaves_a_state_that_it_once_had_and_the_rest_is_named(lab):
     office.run("echo again >a/new; test -d a/kept")
     eventually(lambda: idle.plain("cat a/new b/.snapshot/monday/top.v", None).output == "again\nmonday\n", 100)
     assert "quota" in office.plain("LC_ALL=C dd if=/dev/zero of=b/big bs=1M count=64 conv=fsync", 1).errors
-
-    def named():
-        return {line.split("\t")[0] for line in standby(lab, "lost").output.splitlines() if line.startswith("/")}
-    eventually(lambda: named() == {"/a/log", "/b/log", "/a/kept", "/b/new\\012line"})
+    eventually(lambda: named_as_lost(lab) == {"/a/log", "/b/log", "/a/kept", "/b/new\\012line"})
 
 
 def test_the_standby_names_what_it_had_received_of_a_client_that_is_lost_too(lab):

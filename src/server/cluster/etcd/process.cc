@@ -153,7 +153,8 @@ Result<std::unique_ptr<Process>> Process::start(const Options& options) {
   return spawn(arguments_for(options), STDOUT_FILENO);
 }
 
-Result<std::unique_ptr<Process>> Process::spawn(std::vector<std::string> words, int output) {
+Result<std::unique_ptr<Process>> Process::spawn(std::vector<std::string> words, int output,
+                                                int errors) {
   const auto program = find_program(words.front());
   AHEAD_TRY(program);
   std::vector<std::string> settings = environment();
@@ -165,12 +166,13 @@ Result<std::unique_ptr<Process>> Process::spawn(std::vector<std::string> words, 
   do {
     pid = ::_Fork();  // without gRPC's handlers, which the child has no use for
   } while (pid < 0 && has_waited_for_thread(errno));
-  if (pid < 0) return system_error("starting etcd");
+  if (pid < 0) return system_error("starting " + words.front());
   if (pid == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     ::prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
     ::sigprocmask(SIG_SETMASK, &none, nullptr);
     ::dup2(output, STDOUT_FILENO);
+    ::dup2(errors, STDERR_FILENO);
     ::close_range(3, ~0u, 0);
     if (::getppid() == parent) ::execve(program->c_str(), argv.data(), envp.data());
     ::_exit(127);

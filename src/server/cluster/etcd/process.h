@@ -41,6 +41,9 @@ class Process {
 
   // The member is killed when the calling thread ends, however that happens.
   static Result<std::unique_ptr<Process>> start(const Options& options);
+  // The same for any program, with those as its standard output and error.
+  static Result<std::unique_ptr<Process>> spawn(std::vector<std::string> words, int output,
+                                                int errors = 2);
   // Gives the member a moment to hand over its leadership.
   ~Process();
 
@@ -57,8 +60,6 @@ class Process {
 
  private:
   explicit Process(pid_t pid) : pid_(pid) {}
-
-  static Result<std::unique_ptr<Process>> spawn(std::vector<std::string> words, int output);
 
   const pid_t pid_;
   std::optional<std::string> ending_;

@@ -61,8 +61,15 @@ Status Copy::note_verified() {
 
 void Copy::begin_upkeep() {
   const std::lock_guard lock(mutex_);
-  if (!upkeep_)
-    upkeep_.emplace(*store_, std::bind_front(&Inbox::release, inbox_.get()), sweep_every_);
+  const auto release = [this](Position position) {
+    if (holds_ == 0) inbox_->release(position);
+  };
+  if (!upkeep_) upkeep_.emplace(*store_, release, sweep_every_);
+}
+
+std::shared_ptr<void> Copy::hold_inbox() {
+  holds_++;
+  return {nullptr, [this](void*) { holds_--; }};
 }
 
 Result<LogPoint> Copy::end_after(std::span<const std::string> entries) const {
@@ -86,15 +93,15 @@ Status Copy::take(std::span<const std::string> entries) {
   return appended;
 }
 
-Result<bool> Copy::apply_towards(Position position) {
-  const Position applied = store_->applied();
+Result<bool> Copy::apply_to(Store& store, Position position) const {
+  const Position applied = store.applied();
   if (applied >= position) return false;
   auto entries = inbox_->read(applied, kAppliedAtOnceBytes);
-  if (!entries) store_->latest().report_damage(entries.error());
+  if (!entries) store.latest().report_damage(entries.error());
   AHEAD_TRY(entries);
   if (entries->empty()) return false;
   entries->resize(std::min(entries->size(), position - applied));
-  AHEAD_TRY(store_->apply(applied + 1, *entries));
+  AHEAD_TRY(store.apply(applied + 1, *entries));
   return true;
 }
 

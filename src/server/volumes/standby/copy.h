@@ -33,7 +33,11 @@ class Copy {
   Result<LogPoint> end_after(std::span<const std::string> entries) const;
   Status take(std::span<const std::string> entries);
   // Applies a part of those that it has up to `position`. False if there were none.
-  Result<bool> apply_towards(Position position);
+  Result<bool> apply_towards(Position position) { return apply_to(*store_, position); }
+  // The same, for a checkpoint of its store.
+  Result<bool> apply_to(Store& store, Position position) const;
+  // The inbox drops nothing for as long as the result lasts, which must not outlast this object.
+  std::shared_ptr<void> hold_inbox();
 
  private:
   Copy(std::string folder, const ServerConfig& config, std::unique_ptr<Store> store)
@@ -44,6 +48,7 @@ class Copy {
   const std::unique_ptr<Store> store_;
   std::unique_ptr<Inbox> inbox_;
   std::atomic<bool> is_verified_ = false;
+  std::atomic<int> holds_ = 0;
 
   mutable std::mutex mutex_;
   LineageRow lineage_;

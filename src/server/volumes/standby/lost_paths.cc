@@ -1,9 +1,6 @@
 #include "server/volumes/standby/lost_paths.h"
 
-#include <map>
-#include <set>
-
-#include "base/log.h"
+#include "server/volumes/paths.h"
 
 namespace ahead::server::volumes::standby {
 namespace {
@@ -14,17 +11,17 @@ constexpr size_t kMostReadBytes = kGiB;
 
 class Changes {
  public:
-  Changes(const State& state, std::string top) : state_(state), top_(std::move(top)) {}
+  Changes(const State& state, std::string top) : state_(state), paths_(state, std::move(top)) {}
 
   bool is_full() const { return names_.size() + files_.size() >= kMostChanges; }
 
   void note(const Row& row) {
     const Ino ino{number_of(row.key)};
     if (table_of(row.key) == Table::names && !in_snapshot(ino)) {
-      const Place place{ino, std::string(rest_of(row.key))};
+      const Paths::Place place{ino, std::string(rest_of(row.key))};
       names_.insert(place);
       if (const auto name = row.value ? decode<NameRow>(*row.value) : std::nullopt)
-        places_[name->ino] = place;
+        paths_.note(name->ino, place);
     }
     if (table_of(row.key) != Table::inodes || !row.value || in_snapshot(ino)) return;
     const auto now = decode<InodeRow>(*row.value), was = state_.get(inode_key(ino));
@@ -37,47 +34,19 @@ class Changes {
 
   std::vector<std::string> paths() {
     std::vector<std::string> all;
-    for (const auto& [folder, name] : names_) {
-      if (const auto path = path_of(folder)) all.push_back(concat(*path, "/", name));
-    }
-    for (const Ino file : files_) {
-      if (const auto path = path_of(file)) all.push_back(path->empty() ? "/" : *path);
-    }
+    const auto add = [&](const auto& one) {
+      if (auto path = paths_.of(one)) all.push_back(*std::move(path));
+    };
+    std::ranges::for_each(names_, add);
+    std::ranges::for_each(files_, add);
     return all;
   }
 
  private:
-  using Place = std::pair<Ino, std::string>;  // a folder, and a name in it
-
-  std::optional<std::string> path_of(Ino ino) {
-    std::string path;
-    while (!is_volume_root(ino)) {
-      if (!places_.contains(ino)) list_home_of(ino);
-      const auto place = places_.find(ino);
-      if (place == places_.end() || path.size() > kMaxPath) return std::nullopt;
-      path.insert(0, "/" + place->second.second);
-      ino = place->second.first;
-    }
-    return (top_.empty() ? "" : "/" + top_) + path;
-  }
-
-  void list_home_of(Ino ino) {
-    const auto row = state_.get(inode_key(ino));
-    if (!row) return;
-    const Ino folder = row->homes.empty() ? row->inode.parent : row->homes.front().folder;
-    if (!listed_.insert(folder).second) return;
-    state_.scan(name_key(folder, ""), {}, [&](auto key, auto value) {
-      if (const auto name = decode<NameRow>(value))
-        places_.try_emplace(name->ino, folder, std::string(rest_of(key)));
-      return true;
-    });
-  }
-
   const State& state_;
-  const std::string top_;
-  std::set<Place> names_;
-  std::set<Ino> files_, listed_;
-  std::map<Ino, Place> places_;
+  Paths paths_;
+  std::set<Paths::Place> names_;
+  std::set<Ino> files_;
 };
 
 }  // namespace

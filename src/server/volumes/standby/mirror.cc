@@ -3,6 +3,7 @@
 #include "base/durable.h"
 #include "base/log.h"
 #include "server/volumes/log_part.h"
+#include "server/volumes/standby/former_site.h"
 
 namespace ahead::server::volumes::standby {
 namespace {
@@ -20,6 +21,10 @@ constexpr auto kBarrenFor = 2s;
 constexpr auto kTryFirstSourceAfter = 10s;
 // An idle volume is asked for nothing but this, which shows whether its history has changed.
 constexpr auto kIdleLook = 5s;
+constexpr size_t kMostLoansFromPeers = 3;
+constexpr char kIsOpening[] = "its store is not open yet",
+               kIsChecking[] = "it is checking its copy";
+constexpr char kAwaitsPeer[] = "a server of its own group will lend one";
 
 uint64_t number_of_copy(const std::string& folder) {
   return std::strtoull(&folder[folder.rfind(kCopyPrefix) + kCopyPrefix.size()], nullptr, 10);
@@ -33,12 +38,6 @@ size_t bytes_in(const std::vector<std::string>& entries) {
 
 }  // namespace
 
-// Beside the place where its store will be served, which may be a disk of its own.
-std::string folder_of_mirror(const ServerConfig& config, VolumeId volume) {
-  return concat(config.data, volume == VolumeId::root ? "" : "/volumes", "/mirror-",
-                uint32_t(volume));
-}
-
 Result<std::vector<std::string>> list_copies(const std::string& folder) {
   auto names = list_folder(folder);
   if (!names && names.error().code == ENOENT) return std::vector<std::string>();
@@ -49,11 +48,21 @@ Result<std::vector<std::string>> list_copies(const std::string& folder) {
   return names;
 }
 
+Status install_copy(const std::string& folder, const std::string& store) {
+  const auto all = list_copies(folder);
+  AHEAD_TRY(all);
+  const std::string copy =
+      concat(folder, kCopyPrefix, all->empty() ? 1 : number_of_copy(all->back()) + 1);
+  AHEAD_TRY(make_folder(copy));
+  return rename_path(store, copy + "/store");
+}
+
 Mirror::Mirror(const ServerConfig& config, std::shared_ptr<Tls> tls, VolumeId volume, Course course)
     : config_(config),
       volume_(volume),
-      folder_(folder_of_mirror(config, volume)),
+      folder_(folder_for(config.data, kMirror, volume)),
       course_(std::move(course)),
+      trouble_(kIsOpening),
       follower_(*this, std::move(tls), config.standby->id, folder_),
       following_([this](std::stop_token stop) {
         pthread_setname_np(pthread_self(), "mirror");
@@ -84,9 +93,11 @@ void Mirror::steer(Course course) {
   if (is_news) changed_.notify_all();
 }
 
-bool Mirror::holds(const LogPoint& point) const {
+std::shared_ptr<Copy> Mirror::copy_with(const LogPoint& point) const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(copies_, [&](const auto& copy) { return copy->holds(point); });
+  const auto copy =
+      std::ranges::find_if(copies_, [&](const auto& one) { return one->holds(point); });
+  return copy == copies_.end() ? nullptr : *copy;
 }
 
 MirrorStatus Mirror::status() const {
@@ -98,7 +109,7 @@ MirrorStatus Mirror::status() const {
     status.applied = copy->store().applied();
   }
   if (status.trouble.empty() && !copies_.empty() && !copies_.back()->is_verified())
-    status.trouble = "it is checking its copy";
+    status.trouble = kIsChecking;
   return status;
 }
 
@@ -138,29 +149,38 @@ std::vector<std::string> Mirror::sources() const {
   return control_addresses(std::move(all), feed_of(volume_));
 }
 
-// Two servers that each waited for the other's copy would never get one.
+// Two servers that each waited for the other's copy would never get one. But a copy that a later
+// peer has already, as from its time in the old site, spares the long link.
 Status Mirror::approach(Caller& caller, const std::string& source) {
   AHEAD_TRY(make_folder(folder_));
   std::unique_lock lock(mutex_);
-  const bool is_later =
-      std::ranges::count(control_addresses(course_.later_peers, feed_of(volume_)), source) > 0;
+  const std::vector<std::string> later = control_addresses(course_.later_peers, feed_of(volume_));
+  const std::vector<std::string> main = control_addresses(course_.main, feed_of(volume_));
   lock.unlock();
   say("it is copying the store");
-  if (!is_later) return {};
-  const auto status = std::move(caller.ask_all({source}, AskSite{}, 2s)[0]);
-  AHEAD_TRY(status);
-  const auto theirs = std::ranges::find(status->mirrors, volume_, &MirrorStatus::id);
-  if (theirs != status->mirrors.end() && theirs->trouble.empty()) return {};
-  return Error{EAGAIN, "no server that answers has a copy to lend"};
+  if (std::ranges::count(main, source) > 0 && loans_from_peers_ < kMostLoansFromPeers &&
+      has_peer_with_copy(caller, later, true))
+    return Error{EAGAIN, kAwaitsPeer};
+  if (std::ranges::count(later, source) == 0) return {};
+  if (!has_peer_with_copy(caller, {source}, false))
+    return Error{EAGAIN, "no server that answers has a copy to lend"};
+  loans_from_peers_++;
+  return {};
+}
+
+bool Mirror::has_peer_with_copy(Caller& caller, const std::vector<std::string>& peers,
+                                bool or_soon) const {
+  return caller.ask_until(peers, AskSite{}, 2s, [&](const SiteStatus& status) {
+    const auto theirs = std::ranges::find(status.mirrors, volume_, &MirrorStatus::id);
+    if (theirs == status.mirrors.end()) return or_soon && status.trouble == kIsReturning;
+    return theirs->trouble.empty() ||
+           (or_soon && (theirs->trouble == kIsOpening || theirs->trouble == kIsChecking));
+  });
 }
 
 Status Mirror::install(const std::string& incoming) {
-  const auto all = list_copies(folder_);
-  AHEAD_TRY(all);
-  const std::string folder =
-      concat(folder_, kCopyPrefix, all->empty() ? 1 : number_of_copy(all->back()) + 1);
-  AHEAD_TRY(make_folder(folder));
-  return rename_path(incoming, folder + "/store");
+  loans_from_peers_ = 0;
+  return install_copy(folder_, incoming);
 }
 
 Result<std::shared_ptr<Store>> Mirror::open(Follower::FindChunk find_chunk) {

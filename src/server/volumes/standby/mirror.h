@@ -10,12 +10,14 @@
 
 #include "server/volumes/follower.h"
 #include "server/volumes/standby/copy.h"
+#include "server/volumes/standby/folders.h"
 
 namespace ahead::server::volumes::standby {
 
-std::string folder_of_mirror(const ServerConfig& config, VolumeId volume);
 // The folders of its copies, oldest first.
 Result<std::vector<std::string>> list_copies(const std::string& folder);
+// Moves a whole store there, as its newest copy.
+Status install_copy(const std::string& folder, const std::string& store);
 
 // Safe on any thread.
 class Mirror final : private Follower::Keeper {
@@ -34,7 +36,8 @@ class Mirror final : private Follower::Keeper {
 
   void stop();
   void steer(Course course);
-  bool holds(const LogPoint& point) const;
+  bool holds(const LogPoint& point) const { return copy_with(point) != nullptr; }
+  std::shared_ptr<Copy> copy_with(const LogPoint& point) const;  // or null
   cluster::MirrorStatus status() const;
   // A request for cluster::feed_of() the volume.
   Result<std::string> feed(const cluster::PeerRequest& request);
@@ -56,6 +59,8 @@ class Mirror final : private Follower::Keeper {
     size_t bytes = 0;
   };
 
+  bool has_peer_with_copy(cluster::Caller& caller, const std::vector<std::string>& peers,
+                          bool or_soon) const;
   Result<cluster::LogPart> await_part(Asked& asked, const std::stop_token& stop);
   // Returns whether a cut has more than `last`.
   bool await_more_than(Position last, Clock::duration patience, std::stop_token stop);
@@ -67,12 +72,13 @@ class Mirror final : private Follower::Keeper {
   const VolumeId volume_;
   const std::string folder_;
   cluster::Lender lender_{folder_ + "/lent"};
-  size_t part_bytes_ = kMiB;  // the follower's: what the link carries in good time
+  size_t part_bytes_ = kMiB;     // the follower's: what the link carries in good time
+  size_t loans_from_peers_ = 0;  // the follower's: that it has tried since its last copy
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   Course course_;
-  std::string trouble_ = "its store is not open yet";
+  std::string trouble_;
   bool has_news_ = false;  // for the applier
   Clock::time_point next_word_;
 

@@ -25,5 +25,8 @@ Status take_up_promotion(ServerConfig& config, std::optional<cluster::ClusterCon
 
 // What follows the cut in the root volume. It is the same on each server.
 Result<std::string> entry_of_promotion(const State& root, const cluster::PromoteStandby& order);
+// What follows it in any volume of a drill.
+Result<std::string> entry_of_drill(const State& state, const cluster::PlacedVolume& volume,
+                                   const cluster::DrillStandby& drill);
 
 }  // namespace ahead::server::volumes::standby

@@ -13,6 +13,9 @@
 #include "server/volumes/own_volumes.h"
 #include "server/volumes/reception.h"
 #include "server/volumes/standby/collector.h"
+#include "server/volumes/standby/drill.h"
+#include "server/volumes/standby/former_site.h"
+#include "server/volumes/standby/lost_writes.h"
 #include "server/volumes/standby/mirror.h"
 #include "server/volumes/standby/promotion.h"
 
@@ -48,7 +51,7 @@ class Standby {
         saved_(std::move(saved)),
         collector_(config_, dialling_, saved_.complete) {}
 
-  Status run(std::stop_token stop);
+  Status run(const ClusterConfig& peers, std::stop_token stop);
 
  private:
   using Mirrors = std::map<VolumeId, std::shared_ptr<Mirror>>;
@@ -57,7 +60,8 @@ class Standby {
   Result<TellCuts::Answer> hear(const TellCuts& news);
   Status freeze(const FreezeStandby& order);
   Status promote(const PromoteStandby& order);
-  SiteStatus status() const;
+  Status drill(const DrillStandby& order);
+  SiteStatus status(bool wants_lost_paths = false) const;
   Monitor::Pages pages() const;
   Status remove_unwanted_mirrors();
   // These need `mutex_`.
@@ -80,12 +84,14 @@ class Standby {
   Clock::time_point heard_main_at_;
   Mirrors mirrors_;
   bool is_promoted_ = false, is_tidying_ = false;
+  bool is_returning_ = is_of_former_site(config_);
   Status failure_;
 
+  Drill drill_{config_};
   Collector collector_;
 };
 
-Status Standby::run(std::stop_token stop) {
+Status Standby::run(const ClusterConfig& peers, std::stop_token stop) {
   Reception reception(premises_, {.control = std::bind_front(&Standby::control, this),
                                   .is_served = [](VolumeId) { return false; },
                                   .main_site = config_.standby->main});
@@ -100,13 +106,23 @@ Status Standby::run(std::stop_token stop) {
   });
   log_info("standing by, as server ", config_.standby->id, " of group ", config_.group);
   announce_ready();
+  if (is_of_former_site(config_)) {
+    const Status left = leave_former_site(config_, peers, dialling_, stop);
+    if (!left) return stop.stop_requested() ? Status() : left;
+  }
+  // A promotion would fail to move the root volume's store there.
+  if (const std::string store = config_.data + "/store";
+      ::rmdir(store.c_str()) != 0 && errno != ENOENT)
+    return Error{errno, store + " must not exist at a standby, nor be a disk of its own"};
   std::unique_lock lock(mutex_);
+  is_returning_ = false;
   steer();
   while (!changed_.wait_for(lock, stop, 1s, [this] { return is_promoted_ || !failure_; }) &&
          !stop.stop_requested()) {
     lock.unlock();
     if (const Status removed = remove_unwanted_mirrors(); !removed)
       log_warning(removed.error().message);
+    drill_.watch();
     lock.lock();
   }
   is_tidying_ = true;  // for good
@@ -114,6 +130,7 @@ Status Standby::run(std::stop_token stop) {
   Status outcome = failure_;
   lock.unlock();
   for (const auto& [id, mirror] : ending) mirror->stop();
+  drill_.end();
   return outcome;
 }
 
@@ -129,8 +146,11 @@ Result<std::string> Standby::control(const std::string& name, const PeerCall& ca
     AHEAD_TRY(freeze(*order));
   } else if (const auto* promotion = std::get_if<PromoteStandby>(&request)) {
     AHEAD_TRY(promote(*promotion));
-  } else if (!std::holds_alternative<AskSite>(request) &&
-             !std::holds_alternative<HaltSite>(request)) {
+  } else if (const auto* step = std::get_if<DrillStandby>(&request)) {
+    AHEAD_TRY(drill(*step));
+  } else if (const auto* ask = std::get_if<AskSite>(&request)) {
+    return encode(status(ask->wants_lost_paths));
+  } else if (!std::holds_alternative<HaltSite>(request)) {
     std::shared_ptr<Mirror> asked;
     {
       const std::lock_guard lock(mutex_);
@@ -172,6 +192,8 @@ Result<TellCuts::Answer> Standby::hear(const TellCuts& news) {
 Status Standby::freeze(const FreezeStandby& order) {
   const std::lock_guard lock(mutex_);
   if (is_promoted_) return {};
+  if (is_returning_ && order.is_frozen)
+    return Error{EBUSY, concat(kIsReturning, ": wait for that, or stop it")};
   const bool is_later = order.cut && order.cut->is_after(saved_.complete);
   if (is_later && order.cut->is_after(newest_)) newest_ = order.cut;
   if (is_later || order.is_frozen != saved_.is_frozen)
@@ -183,6 +205,7 @@ Status Standby::freeze(const FreezeStandby& order) {
 Status Standby::promote(const PromoteStandby& order) {
   const std::lock_guard lock(mutex_);
   if (is_promoted_) return {};
+  if (is_returning_) return Error{EBUSY, kIsReturning};
   if (saved_.complete && saved_.complete->reach() > order.cut.reach())
     return Error{ESTALE, "its stores have gone past that cut"};
   AHEAD_TRY(save({order.cut, true}));
@@ -190,6 +213,22 @@ Status Standby::promote(const PromoteStandby& order) {
   is_promoted_ = true;
   changed_.notify_all();
   return {};
+}
+
+Status Standby::drill(const DrillStandby& order) {
+  if (order.step == DrillStandby::Step::end) return drill_.end(), Status();
+  if (order.step == DrillStandby::Step::start) return drill_.start(order);
+  std::unique_lock lock(mutex_);
+  if (!saved_.complete) return Error{EAGAIN, "it has no complete cut"};
+  Drill::Copies copies;
+  for (const PlacedVolume& volume : saved_.complete->volumes) {
+    if (volume.group != config_.group) continue;
+    if (!mirrors_.contains(volume.id) ||
+        !(copies[volume.id] = mirrors_.at(volume.id)->copy_with(volume.point)))
+      return Error{EAGAIN, concat("it lacks volume /", volume.path, " at the complete cut")};
+  }
+  lock.unlock();
+  return drill_.prepare(copies);
 }
 
 // A store may be applied up to a cut only once a restart would find that cut.
@@ -209,7 +248,7 @@ bool Standby::is_wanted(VolumeId volume) const {
 }
 
 void Standby::steer() {
-  if (!newest_ || is_tidying_) return;
+  if (!newest_ || is_tidying_ || is_returning_) return;
   for (const PlacedVolume& volume : newest_->volumes) {
     if (!is_wanted(volume.id)) continue;
     std::shared_ptr<Mirror>& mirror = mirrors_[volume.id];
@@ -252,12 +291,12 @@ Mirror::Course Standby::course_for(const PlacedVolume& volume) const {
 Status Standby::remove_unwanted_mirrors() {
   std::vector<VolumeId> unwanted;
   Mirrors ending;
+  const auto present = volumes_with(config_.data, kMirror);
+  AHEAD_TRY(present);
   {
     const std::lock_guard lock(mutex_);
-    for (uint32_t id = 1; saved_.complete && id < kMaxVolumes; id++) {
-      const VolumeId volume{id};
-      if (is_wanted(volume) || ::access(folder_of_mirror(config_, volume).c_str(), F_OK) != 0)
-        continue;
+    for (const VolumeId volume : *present) {
+      if (!saved_.complete || is_wanted(volume)) continue;
       unwanted.push_back(volume);
       if (mirrors_.contains(volume)) ending.insert(mirrors_.extract(volume));
     }
@@ -266,8 +305,9 @@ Status Standby::remove_unwanted_mirrors() {
   ending.clear();
   Status outcome;
   for (const VolumeId volume : unwanted) {
-    log_info("removing its copy of volume ", uint32_t(volume), ", which is on another group now");
-    if (Status removed = remove_tree(folder_of_mirror(config_, volume)); !removed)
+    log_info("removing its copy of volume ", uint32_t(volume),
+             ", which is on another group now, or left out");
+    if (Status removed = remove_tree(folder_for(config_.data, kMirror, volume)); !removed)
       outcome = removed;
   }
   const std::lock_guard lock(mutex_);
@@ -275,9 +315,16 @@ Status Standby::remove_unwanted_mirrors() {
   return outcome;
 }
 
-SiteStatus Standby::status() const {
+SiteStatus Standby::status(bool wants_lost_paths) const {
   SiteStatus status{.group = config_.group, .is_standby = true, .trouble = collector_.trouble()};
+  status.drill = drill_.address();
   const std::lock_guard lock(mutex_);
+  if (is_returning_) status.trouble = kIsReturning;
+  if (auto lost = wants_lost_paths && newest_ ? LostWrites::load(config_.data, newest_->site)
+                                              : Error{ENOENT}) {
+    status.lost_paths = std::move(lost->paths);
+    status.exported_to = LostWrites::folder_of(config_.data, newest_->site);
+  }
   status.is_closed = saved_.is_frozen;
   status.complete = saved_.complete;
   for (const auto& [id, mirror] : mirrors_) status.mirrors.push_back(mirror->status());
@@ -316,7 +363,7 @@ Monitor::Pages Standby::pages() const {
 
 }  // namespace
 
-Status stand_by(const ServerConfig& config, std::stop_token stop) {
+Status stand_by(const ServerConfig& config, const ClusterConfig& peers, std::stop_token stop) {
   AHEAD_TRY(make_folder(config.data));
   const auto folder = open_file(config.data, O_RDONLY | O_DIRECTORY);
   AHEAD_TRY(folder);
@@ -325,11 +372,13 @@ Status stand_by(const ServerConfig& config, std::stop_token stop) {
   if (!has_order(config)) {
     // A promotion would put its own stores there, and the old site's may have what no other has.
     for (const char* const part : {"/store/CURRENT", "/cluster/memory", "/volumes/table"}) {
-      if (::access((config.data + part).c_str(), F_OK) == 0)
+      if (exists(config.data + part) && !is_of_former_site(config))
         return Error{EEXIST, config.data +
-                                 " has been a serving server's: move it away, and give "
-                                 "the standby an empty one"};
+                                 " is a serving server's, which has heard of no promotion: move "
+                                 "it away, and give the standby an empty one"};
     }
+    // From an earlier time as a standby.
+    if (is_of_former_site(config)) AHEAD_TRY(remove_tree(config.data + kCompleteCutFile));
     AHEAD_TRY(claim_volumes_folder(config.data));
     const auto listening = Tls::load(config.credentials);
     AHEAD_TRY(listening);
@@ -337,7 +386,7 @@ Status stand_by(const ServerConfig& config, std::stop_token stop) {
     AHEAD_TRY(dialling);
     auto saved = load(config.data + kCompleteCutFile);
     AHEAD_TRY(saved);
-    AHEAD_TRY(Standby(config, *listening, *dialling, std::move(*saved)).run(stop));
+    AHEAD_TRY(Standby(config, *listening, *dialling, std::move(*saved)).run(peers, stop));
   }
   return has_order(config) && !stop.stop_requested() ? carry_out_order(config) : Status();
 }

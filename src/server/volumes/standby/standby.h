@@ -11,11 +11,13 @@
 
 #include <stop_token>
 
+#include "server/cluster/peers/config.h"
 #include "server/frontend/config.h"
 
 namespace ahead::server::volumes::standby {
 
 // Returns when asked to stop, or once it is promoted: see promotion.h.
-Status stand_by(const ServerConfig& config, std::stop_token stop);
+Status stand_by(const ServerConfig& config, const cluster::ClusterConfig& peers,
+                std::stop_token stop);
 
 }  // namespace ahead::server::volumes::standby

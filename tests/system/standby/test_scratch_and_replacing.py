@@ -1,0 +1,71 @@
+"""A scratch volume is left out of the standby, and one of the standby's servers is replaced."""
+import shutil
+
+import pytest
+from harness import ahead, eventually
+from harness.rigs.standby import await_following, lose_main_site, on_standby, running, standby, states, sync, two_volumes
+
+pytestmark = pytest.mark.lab(servers=2, groups=2, standby_rtt="10ms")
+
+
+def mirrors(lab):
+    return sorted(path.name for path in lab.folder.glob("standby/server-*/data/volumes/mirror-*"))
+
+
+def test_a_scratch_volume_holds_up_no_cut_and_is_made_again_empty(lab):
+    two_volumes(lab)
+    office, other = lab.client("office"), lab.client("other")
+    office.plain("chmod 750 b; echo junk >b/junk")
+    ahead(f"quota set {lab.folder} b 8MiB")
+    standby(lab, "exclude b")
+    eventually(lambda: mirrors(lab) == ["mirror-1"])
+    office.plain("echo more >>b/junk"), sync(office)
+    lab.server(2, "kill")
+    other.plain("echo kept >a/file"), sync(other)
+    later = lose_main_site(lab)
+    assert later.plain("cat a/file; ls b; stat -c %a b; echo new >b/new").output == "kept\n750\n"
+    assert "quota" in later.plain("LC_ALL=C dd if=/dev/zero of=b/big bs=1M count=64 conv=fsync", 1).errors
+    await_following(office)
+    standby(lab, "promote")
+    assert office.plain("cat b/new").output == "new\n"
+    lab.site("main", "follow")
+    assert "but for scratch volumes" in standby(lab, "promote").output
+    assert lab.client("last").plain("cat a/file; ls b").output == "kept\n"
+    ahead(f"fsck {lab.folder}")
+
+
+@pytest.mark.parametrize("how", ["included", "given a volume below"])
+def test_a_scratch_volume_can_be_held_again(lab, how):
+    two_volumes(lab)
+    office = lab.client("office")
+    assert "root volume" in standby(lab, "exclude /", 1).errors
+    standby(lab, "exclude b")
+    eventually(lambda: mirrors(lab) == ["mirror-1"])
+    office.plain("echo kept >b/file")
+    if how == "included":
+        standby(lab, "include b")
+    else:
+        lab.volume("create", "b/below", group=1)
+        assert "below it" in standby(lab, "exclude b", 1).errors
+    sync(office)
+    assert lose_main_site(lab).plain("cat b/file").output == "kept\n"
+
+
+@pytest.mark.lab(servers=3, groups=1)
+def test_a_server_of_the_standby_is_replaced_at_another_address_and_founds_the_new_site(lab):
+    two_volumes(lab)
+    office = lab.client("office")
+    office.plain("seq 1000 >a/log")
+    on_standby(lab, 2, "wipe")
+    host = lab.server_config(1)["listen"].split(":")[0]
+    assert "no server 9" in standby(lab, f"replace 9 {host}:17450",
+                                    1).errors and "in use" in standby(lab, f"replace 5 {host}:17440", 1).errors
+    for _ in range(2):
+        assert "server-7" in standby(lab, f"replace 5 {host}:17450").output
+    with running("server", shutil.copytree(lab.folder / "standby/server-7", lab.scratch / "machine")):
+        eventually(lambda: states(lab) == ["following"] * 3, 100)
+        assert "has not answered" not in standby(lab, "promote").errors
+        eventually(lambda: "1 more may fail" in ahead(f"cluster status {lab.folder}", status=None).output, 100)
+        on_standby(lab, 1, "kill")
+        lab.volume("create", "c", group=1)
+        ahead(f"fsck {lab.folder}")
