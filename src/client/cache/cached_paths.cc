@@ -14,6 +14,11 @@ std::string CachedPaths::of(Ino ino) {
     if (is_new)
       index_.for_each_name(folder, [&](const NameFact& fact) { names[fact.ino] = fact.name; });
     const auto name = names.find(ino);
+    if (const auto noted = noted_.find(ino); name == names.end() && noted != noted_.end()) {
+      path.insert(0, "/" + noted->second.second);
+      ino = noted->second.first;
+      continue;
+    }
     if (name == names.end()) return concat("/", kByInodeFolder, "/", uint64_t(ino), path);
     path.insert(0, "/" + name->second);
     ino = folder;

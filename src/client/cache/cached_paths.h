@@ -12,6 +12,8 @@ class CachedPaths {
  public:
   explicit CachedPaths(const Index& index) : index_(index) {}
 
+  // For an inode whose name the cache may lack.
+  void note(Ino ino, Ino folder, std::string name) { noted_[ino] = {folder, std::move(name)}; }
   // From the share's root, whose own is empty. Where the cache lacks a name, it begins with the
   // inode's place in kByInodeFolder.
   std::string of(Ino ino);
@@ -19,6 +21,7 @@ class CachedPaths {
  private:
   const Index& index_;
   std::map<Ino, absl::flat_hash_map<Ino, std::string>> names_;  // by folder
+  std::map<Ino, std::pair<Ino, std::string>> noted_;
 };
 
 }  // namespace ahead::client

@@ -203,6 +203,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
     cluster_ = welcome.cluster;
     user_ = told_ = welcome.user;
     cache_.restore(owner_ = owner);
+    resume_receipts();
     chunk_checker_ = cache_.check_in_background([executor = save_timer_.get_executor()](auto call) {
       asio::post(executor, std::move(call));
     });
@@ -291,7 +292,10 @@ void Engine::begin_checking_cache() {
 }
 
 void Engine::finish_checking(VolumeId volume, bool is_sound) {
-  if (unchecked_.erase(volume) && !is_sound) cache_.index().compact(volume);
+  const bool was_unchecked = unchecked_.erase(volume) > 0;
+  if (was_unchecked && !is_sound) cache_.index().compact(volume);
+  // Or the next daemon would hear of the same loss, and end the jobs that begin from now on.
+  if (was_unchecked && unchecked_.empty() && has_gone_back_) save();
   if (unchecked_.empty() && on_checked_) std::exchange(on_checked_, {})();
 }
 
@@ -553,7 +557,7 @@ ClientStatus Engine::status() const {
           .misses = demand_fetcher_.misses(),
           .open_misses = demand_fetcher_.waiting(),
           .site = router_.site(),
-          .standby = router_.standby_progress()};
+          .standby = standby_progress()};
 }
 
 Error Engine::explain(int error) const {

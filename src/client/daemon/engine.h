@@ -103,6 +103,8 @@ class Engine {
   void note_gap();
   void resume_closes();
   void note_receipts(const Batch& batch, const Judgement& judgement);
+  void resume_receipts();
+  std::vector<StandbyProgress> standby_progress() const;
   void leave_note_of_losses(const Promotion& promotion);
   void note_losses_before_stop();
   void report_losses();
@@ -122,7 +124,7 @@ class Engine {
   const ClientConfig config_;
   std::optional<Losses> unreported_ = load_note_of_losses(config_);
   std::atomic<bool> follows_a_loss_ = unreported_.has_value();
-  Receipts receipts_;
+  Receipts receipts_{config_};
   bool has_noted_losses_ = false;
   Cache& cache_;
   const std::function<void()> on_news_;

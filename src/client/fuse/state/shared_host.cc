@@ -284,7 +284,7 @@ Status SharedHost::serve(MountState& own, const std::string& path) {
   const auto uids = list_folder(config_.folder + "/users");
   for (const std::string& name : uids ? *uids : std::vector<std::string>()) {
     const auto uid = static_cast<uid_t>(std::strtoul(name.c_str(), nullptr, 10));
-    if (::access((folder_of(config_, uid) + kNoteOfLosses).c_str(), F_OK) != 0) continue;
+    if (!may_know_of_losses(folder_of(config_, uid))) continue;
     const auto noted = read_file(folder_of(config_, uid) + kFirstCaller);
     const LocalUser user =
         (noted ? decode<LocalUser>(*noted) : std::nullopt).value_or(LocalUser{uid});
