@@ -66,30 +66,46 @@ A client counts as having seen whatever its answers' log points cover, so one th
 
 In the drill, a job writes to two groups in turn, 30 ms from the standby. One of the standby's groups is killed, and the main site is wiped 2 s later. Nothing was lost from before that group was killed, and work went on 3 s after the command began.
 
-All these figures are single runs on a machine that was compiling at a load of about 200, with both sites and the clients on it. They show that the mechanism keeps up, and are no benchmark.
+On a quiet machine of 32 cores and one disk, with three servers at each site, 30 ms between the sites and the clients on it too: `./dev bench standby-load standby-writer --runs 1`, three times.
 
-| Case, with 30 ms between the sites | Worst lag | Promotion |
+| 200,000 operations a second, from 2,400 clients at 60 ms | No standby | Standby up | Standby down |
+|---|---|---|---|
+| 99% of those not behind a wrong guess, ms | 161, 96, 96 | 110, 100, 102 | 98, 98, 98 |
+| 99% of all, ms | 225, 188, 188 | 200, 192, 192 | 192, 188, 188 |
+| Worst lag, s | | 1.14, 1.15, 1.23 | |
+| Promotion, s | | 1.3, 1.3, 1.2 | |
+
+So the slowest 1% rose by 2 to 6% in the two later rounds. The first round's run without a standby came straight after the build, and says nothing; against the others', its standby cost 15%. Each run lasted 15 s, so none shows a standby that is down for hours.
+
+| One writer | MiB/s | Worst lag, s |
 |---|---|---|
-| Three servers at each site, 50,000 operations a second from 200 clients, two runs | 1.1 s, 1.1 s | 1.4 s, 1.8 s |
-| One writer at 102 MiB/s for 1.5 GB, over 1 Gbit/s between the sites; one request for log at a time | 7.4 s | |
-| The same at 97 MiB/s, with two requests at once, and not confined to four cores | 1.8 s | |
+| At 900 Mbit/s, over 1 Gbit/s between the sites | 95, 98, 106 | 2.6, 1.9, 1.8 |
+| With no limit on any link | 86, 90, 97 | 2.8, 2.4, 2.8 |
+
+The second is no faster, since the one disk was the limit: it wrote 450 to 1,450 MB/s for six servers and a client. A main site with faster disks than its standby's is not measured.
+
+An earlier single run on a busy machine, with one request for log at a time, lagged 7.4 s behind such a writer.
 
 With one request of 16 MiB at a time, the link rested for a round trip and for the server's work on each, which is about a quarter of the time. A second request cannot name the entry at which the first will end,
 so a request now counts bytes from a point, and its parts may begin or end within an entry. That also carries an entry that is larger than a message.
 
-**Not measured:** 200,000 operations a second, a writer at the disk's rate, and the main site's slowest 1% with the standby up and down. `./dev bench standby-load standby-writer` runs those, and needs a quiet machine.
+## The recorder
+
+`./dev history --sites` runs six lanes of jobs and plain programs on four clients. Each write is a note that names the program's last write and last read, so a state that has a note must have those.
+That one rule covers the cut, the order between volumes, and a client that builds on a lost write. The usual recorder's checker was not extended, since each of its checks assumes that nothing saved is ever lost.
+
+It found one fault, five times in 47 promotions. A daemon that had started afresh kept its old saved cache for as long as it was busy. If it was killed then, its successor heard of the same loss, and ended jobs that had lost nothing.
+The cache is now saved once it has been checked.
+
+It also showed that a lock of a client that starts afresh blocks others for a whole `lock_lease`, as after a crash. That is left.
 
 ## What is not built
 
-- **Exporting what only the old site had.** Its stores stay on its disks, and nothing reads them. `lost_paths.cc` already turns entries into paths, and `Log::read` gives those after the promotion's cut. `ahead standby lost` should use them too.
-- **A drill that disturbs neither site:** checkpoints of the stores at one cut, bootstrapped under another authority. The guide has a change of sites with no loss, and a lab.
-- **The way back without a full copy.** After a promotion that lost nothing, the old site's stores are a prefix of the new one's, and could be installed as copies.
-- **Leaving a scratch volume out.** The cut would omit it, and the promotion would make it again empty.
+[The way back, drills and scratch volumes](old-site-returns.md) have an entry of their own.
+
 - **Promoting with all that was received,** giving up the order between volumes. One dead group at the main site stops all cuts, and only the alert says so.
 - **A move without a second copy.** The old group stops feeding a volume as soon as it has moved, so the standby often misses the last entries and copies the volume again. No cut is complete meanwhile.
-- **Receipts on disk.** A daemon that is restarted before it hears of the promotion names nothing.
-- **Replacing one server of the standby** at another address. It takes `standby remove`, and a full copy.
-- The recorder of `./dev history` knows nothing of sites. No test has a gateway or a client of an earlier release during a promotion, a full disk at the standby, or a power cut there.
+- No test has a gateway or a client of an earlier release during a promotion, a full disk at the standby, or a power cut there.
 
 ## Seen once
 

@@ -160,6 +160,22 @@ BUGS = {
         ("run/supervisor/record_rules.cc", "if (!as_local_change(output)) job().sinks.take_back(output);",
          "if (!as_local_change(output) && output.action != Output::Action::take_input) job().sinks.take_back(output);")],
         ("p153",), "history --trials copied --faults"),
+    "cut-at-several-moments": Bug([
+        ("server/volumes/main_site.cc", "const Cut points = Cutter(*links_, uint64_t{random()} << 32 | random()).take(wish);",
+         """Cut points;
+            for (const VolumeId one : wish.volumes)
+              points.push_back(Cutter(*links_, random()).take({{one}})[0]), std::this_thread::sleep_for(200ms);""")],
+        ("p340",), "history --sites kill"),
+    "change-of-sites-leaves-users-in": Bug([
+        ("server/volumes/main_site.cc", "  is_closed_ = is_closed;\n  if (is_closed) each", "  if (is_closed) each")],
+        ("p342",), "history --sites change"),
+    "sync-does-not-wait": Bug([
+        ("tools/admin/client_commands.cc", "own->at_standby >= wanted.seen;", "own->at_standby;")],
+        ("p343",), "history --sites cut_and_kill"),
+    "client-ignores-a-loss": Bug([
+        ("client/link/router.cc", "has_lost_with_site_ |= !is_next || !promotion.has(volume, point.position);", "std::ignore = is_next && point.position;"),
+        ("client/link/link.cc", "if (welcome.has_gone_back && welcomes_ > 0) {", "if (false) {")],
+        ("p344",), "history --sites cut_and_kill"),
 }
 BUGS["copied-output-released-early"] = Bug(BUGS["output-released-early"].edits, ("p150",), "history --trials copied --faults")
 

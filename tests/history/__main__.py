@@ -12,6 +12,7 @@ import tempfile
 from . import checker, faults, recorder, selftest
 from .lanes import TRIALS
 from .rig import Record
+from .sites import checker as site_checker, recorder as site_recorder
 
 SCHEDULES = faults.ServerFaults, faults.VolumeFaults, faults.ClientFaults
 FAULTS = sorted({name for schedule in SCHEDULES for name in schedule.PACK + schedule.HARSH})
@@ -32,6 +33,8 @@ def parse_arguments():
                         "before each fault of servers; two clients keep that release")
     parser.add_argument("--trials", nargs="+", choices=TRIALS, metavar="NAME", help="only these")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, metavar="NAME", help="only these of servers, volumes and clients")
+    parser.add_argument("--sites", nargs="*", choices=site_recorder.PROMOTIONS, metavar="KIND", help="instead of the trials, harm two sites and "
+                        f"promote each in turn, in these ways or in all: {' '.join(site_recorder.PROMOTIONS)}; the seed also chooses the servers")
     parser.add_argument("--show", type=int, default=3, metavar="N", help="how many findings of each sort to print (default 3)")
     return parser.parse_args()
 
@@ -40,12 +43,17 @@ def main():
     options = parse_arguments()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the lab is taken down
     folder = options.check or options.record or tempfile.mkdtemp(prefix="history-record-")
-    if not options.check:
+    if options.sites is not None and not options.check:
+        site_recorder.record(folder, options.minutes or 5, options.seed, options.sites)
+    elif not options.check:
         minutes = options.minutes or (0.7 if options.self_test else 5)
         harsh = options.harsh or any(name in HARSH for name in (options.trials or []) + (options.faults or []))
         recorder.record(folder, minutes, options.seed, options.trials, [] if options.self_test else options.faults, harsh, options.upgrade_from)
     entries = Record.read(folder)
-    passed = selftest.run(entries) if options.self_test else checker.report(entries, options.show, folder)
+    if entries and entries[0]["what"] == "sites":
+        passed = checker.report(entries, options.show, folder, site_checker.check)
+    else:
+        passed = selftest.run(entries) if options.self_test else checker.report(entries, options.show, folder)
     if passed and not (options.check or options.record):
         shutil.rmtree(folder)
     return 0 if passed else 1

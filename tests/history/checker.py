@@ -359,7 +359,7 @@ def listed(counts):
     return ", ".join(f"{name} {count}" for name, count in sorted(counts.items())) or "none"
 
 
-def report(entries, show, folder):
+def report(entries, show, folder, check=check):
     """Prints the findings and the figures. Returns whether every promise held."""
     counts, sorts = Counter(), defaultdict(list)
     findings = check(entries, counts)
@@ -369,7 +369,7 @@ def report(entries, show, folder):
         print(f"{promises}: {sort}, {len(texts)} times")
         for text in texts[:show]:
             print("  - " + text.strip().replace("\n", "\n    "))
-    faults, trials = (Counter(entry["kind"] for entry in entries if entry["what"] == what) for what in ("fault", "trial"))
+    faults, trials = (Counter(entry["kind"] for entry in entries if entry["what"] in kinds) for kinds in (["fault"], ["trial", "promotion"]))
     minutes = sum(entry["minutes"] for entry in entries if entry["what"] == "end")
     broken = Counter(promise for finding in findings for promise in finding.promises.split())
     counts += Counter({"calls that met a faulty disk": sum(entry.get("hits", 0) for entry in entries),
