@@ -123,6 +123,7 @@ three entries below are the place to start.
 | [overdrafts](overdrafts.md) | How is a write that has returned saved beyond a quota, within a bound? |
 | [cut](cut.md) | How do a backup and snapshots get one moment across volumes, with no clock? |
 | [standby](standby.md) | How does a second site stay seconds behind, take over, and say what it lacks? |
+| [old-site-returns](old-site-returns.md) | How does the old site come back without copying everything, and how is a standby tried without harm? |
 | [recovering-a-survivors-log](recovering-a-survivors-log.md) | How does a new founding get all that its one survivor holds? |
 | [restores-that-ask](restores-that-ask.md) | Which volume is which after a loss, and what becomes of quotas, schedules and groups? |
 | [server-storage](server-storage.md) | Where does content live, and how is it collected and backed up? |
