@@ -11,7 +11,9 @@ namespace {
 
 constexpr size_t kMaxToolchains = 256;
 constexpr size_t kMaxSuffixes = 32;
-constexpr size_t kMostNamesSearched = 30'000;  // for each miss
+// One name is looked at for so many bytes of credit, so that the search costs the engine's thread
+// only a small part of a round trip.
+constexpr uint64_t kBytesForEachName = 256;
 constexpr size_t kMostFoldersAsked = 256, kRequestFiles = 1000;
 constexpr uint64_t kRequestBytes = 1 * kMiB;
 constexpr uint64_t kMostNameBytes = 4 * kMiB;  // about 40,000 names
@@ -30,7 +32,7 @@ bool is_seldom_used(std::string_view folder) {
 
 struct Toolchains::Search {
   uint64_t largest = 0;  // of the files that are worth a guess this far from the miss
-  size_t names_seen = 0;
+  int64_t names_left = 0;
   std::vector<Ino> unlisted;
   std::vector<Inode> files;
   absl::flat_hash_set<Hash, std::hash<Hash>> contents;
@@ -77,7 +79,7 @@ void Toolchains::missed(Ino ino) {
 
 // Breadth first, until the credit is spent.
 void Toolchains::search(Toolchain& toolchain, Ino folder, Ino except, Search& found) const {
-  for (std::deque<Ino> folders{folder}; !folders.empty() && found.names_seen < kMostNamesSearched;
+  for (std::deque<Ino> folders{folder}; !folders.empty() && found.names_left > 0;
        folders.pop_front()) {
     const Ino at = folders.front();
     if (!index_.was_listed(at) && !toolchain.surveyed.contains(at) &&
@@ -89,7 +91,7 @@ void Toolchains::search(Toolchain& toolchain, Ino folder, Ino except, Search& fo
     }
     std::vector<Inode> lacking;
     index_.for_each_name(at, [&](const NameFact& name) {
-      found.names_seen++;
+      found.names_left--;
       if (name.ino == except || volume_of(name.ino) != volume_of(at)) return;
       if (name.type == DT_DIR && !is_snapshots_folder(name.ino) && !is_seldom_used(name.name))
         folders.push_back(name.ino);
@@ -115,7 +117,7 @@ void Toolchains::pump(Ino top) {
   // With more on its way, the next miss would wait behind it.
   if (known == toolchains_.end() || known->second.credit <= 0 || bytes_in_flight_ > worth) return;
   Toolchain& toolchain = known->second;
-  Search found{.largest = worth / 4};
+  Search found{.largest = worth / 4, .names_left = int64_t(worth / kBytesForEachName)};
   search(toolchain, toolchain.latest, Ino::none, found);
   bool is_inside = toolchain.latest != top;
   climb(index_, toolchain.latest, [&](Ino parent, Ino child) {

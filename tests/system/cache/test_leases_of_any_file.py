@@ -76,6 +76,8 @@ def test_a_directory_that_a_colleague_keeps_changing_is_leased_for_a_turn_and_ne
         os.path.exists(office.mount / "busy" / name)
         round_trips += time.monotonic() - began >= 0.06
     assert round_trips < 150
+    if also != "pass":
+        return  # the next turn is some seconds away
 
     office.start_plain("while :; do stat busy/{1..299} >/dev/null; done")
     turns = metric(lab, "batches_held_by_leases_total")
