@@ -387,8 +387,8 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
     later(self, [answer = std::move(answer), ticket, arrived,
                  given = Clock::now()](ConnectionHandler& handler) mutable {
       note_stage(Stage::answer, given);
-      // A Hello has no ticket. Recalls and warnings come its way too, long after it.
-      if (ticket.use_count() > 0) note_stage(Stage::whole, arrived);
+      // Other answers may be meant to come late, as recalls do, or the news that a lock is free.
+      if (std::holds_alternative<Judgement>(answer)) note_stage(Stage::whole, arrived);
       handler.deliver(std::move(answer));
     });
   };

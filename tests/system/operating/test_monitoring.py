@@ -5,6 +5,7 @@ import urllib.request
 
 import pytest
 from harness import ROOT, ahead, eventually, local
+from harness.rigs.order import metric
 
 SHIPPED = ROOT / "packaging/monitoring"
 
@@ -40,3 +41,14 @@ def test_the_dashboard_and_alerts_ask_for_what_a_server_exports(lab):
     assert wanted - set(re.findall(r"^ahead_\w+", text, re.M)) == set()
     (lab.scratch / "metrics").write_text(text)
     local("promtool check metrics <metrics", lab.scratch)
+
+
+@pytest.mark.lab(servers=3)
+def test_a_batch_counts_in_the_stage_that_the_alert_for_slow_answers_reads(lab):
+    def counted():
+        return sum(metric(lab, re.escape('stage_seconds_count{stage="whole"}'), server) for server in (1, 2, 3))
+
+    engineer = lab.client("engineer")
+    before = counted()
+    engineer.run("mkdir made")
+    assert counted() > before
