@@ -124,7 +124,7 @@ of which RocksDB takes a half. A cache of directories' rows would save an estima
 
 | | Now, s | The floor, estimated | |
 |---|---|---|---|
-| Sending it to two followers | 5.1 to 5.4 | 3 | Four passes of AES, and TCP. The sequencer's server sends on one thread, which by our estimate is 85% busy, and so limits the rate. A thread for each peer is the next step |
+| Sending it to two followers | 5.1 to 5.4 | 3 | Four passes of AES, and TCP. The sequencer's server sends on one thread, which by our estimate is 85% busy, and so limits the rate. A thread for each peer would need connections of its own for blobs: a peer's silence is counted on the thread that reads its answers, so that a pause of ours is not taken for theirs |
 | etcd and the committer | 2.9 to 3.2 | 0.7 | About one transaction for each batch of 1 MiB. Gathering four would need more than the 4 MiB that a user may have unapplied |
 | Three disks' caches | 1.7 to 1.9 | 1.5 | |
 | The client's connection, and SHA-256 | 2.3 | 1.5 | |
