@@ -35,3 +35,34 @@ Its time must not run before a question has been shown, so the call waited. git 
 ## A terminal's own modes
 
 ngspice gives the terminal the modes that it already has, and readline the size. Such a call now returns at once.
+
+## Twelve further flows
+
+We wrote them from tools that nobody had tried, and ran each once on local disk and once in the shell, on the same busy cores. Times are in seconds.
+
+| Flow | Local | Share, before | Why | Local and share, after |
+|---|---|---|---|---|
+| `latex` | 1.4 | 1.3 | | |
+| `parallel` | 1.3 | 1.7 | | |
+| `borg` | 1.2 | 1.6 | | |
+| `cython` | 1.8 | 2.4 | | |
+| `quilt` | 5.0 | 6.6 | | |
+| `fakeroot` | 0.9 | 1.7 | | |
+| `tcsh` | 1.7 | 3.0 | No waits. With procmail's set-group-id `lockfile`, a plain program, in place of `flock`: 14.3 | |
+| `bats` | 1.3 | 3.8 | bash takes back a terminal that it never gave away | 1.5 and 2.4 |
+| `redis` | 1.1 | 10.8 | Three causes, below | 1.3 and 1.4 |
+| `snakemake` | 1.3 | 3.4 | 21 turns, and 9 rollbacks because others changed `/tmp` | Not cured |
+| `pool` | 0.5 | 5.8 | 33 turns on Unix sockets | Not cured |
+| `fossil` | 0.6 | 45.7 | 1,329 turns: SQLite locks a file in the home directory between changes to the share | Not cured |
+
+Redis makes its set with `epoll_create`, which was not trapped, so its listener turned real. hiredis calls `connect` a second time to learn how the first ended, which turned the connection real. And the server polls with a timeout after each line of its log.
+
+## What stays
+
+| Kind | Why |
+|---|---|
+| The times of a local file with held changes (`scons`, `meson`, `ccache`) | The kernel sets them when the change is made, and outsiders can see them. A private folder has no such wait |
+| A rollback because `/tmp` or the mounts changed | We found no exact way to tell that the process did not depend on it |
+| A listener on a Unix socket | A TCP connection that was made on a wrong guess can be reset unseen. A Unix one cannot be disconnected |
+| System V shared memory | Outsiders see the count of attachments, and a removal |
+| Locks on local disk between changes to the share | Not tried |

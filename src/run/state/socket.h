@@ -29,6 +29,10 @@ struct Endpoint {
 };
 
 struct Socket {
+  // In the `state.offset` of an end, beside Pipe's bits. No connect has returned 0 for it yet, and
+  // none has for the kernel's socket while that is the job's own.
+  static constexpr uint64_t kIsConnecting = 8;
+
   struct Option {
     int level, name;
   };

@@ -194,3 +194,50 @@ listener.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8)), print(listen
     with socket.create_connection(("127.0.0.1", int(job.read_line()))) as second:
         second.send(b"second"), job.tell()
         assert job.finish().output.endswith("b'first'\n")
+
+
+OLD_EPOLL = """import ctypes; waiting = select.epoll.fromfd(ctypes.CDLL(None).epoll_create(9))
+waiting.register(listener, select.EPOLLIN)
+"""
+
+
+def test_a_server_with_a_set_from_epoll_create_goes_ahead_with_the_link_cut(lab):
+    stale = Stale(lab, python(OLD_EPOLL + f"""listener.accept(), print("ready", flush=True), input()
+(end := socket.create_connection(listener.getsockname())).send(open("header", "rb").read())
+waiting.poll(), waiting.register(far := listener.accept()[0]), waiting.poll()
+while b"{OLD}" in far.recv(99, socket.MSG_PEEK): pass
+print(far.recv(99).decode(), end="")"""), spinning=1)
+    assert stale.heal().output == f"{NEW}\n"
+
+
+@pytest.mark.parametrize("members", ["None", "waiting.unregister(listener)"], ids=["with a member", "empty"])
+def test_a_program_that_inherits_such_a_set_finds_its_members(lab, members):
+    script = python(OLD_EPOLL + f"""os.utime("."), {members}, os.set_inheritable(listener.fileno(), True)
+subprocess.run(["{PYTHON.split()[0]}", "-c", f"import select; print(select.epoll.fromfd({{waiting.fileno()}}).poll(0))"],
+               close_fds=False), print(waiting.poll(0))""")
+    assert lab.client("client", "20ms").run(script, timeout=60).output == local(script, lab.scratch).output
+
+
+@pytest.mark.parametrize("between", ["None", "end.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8))"],
+                         ids=["the job's", "turned real"])
+def test_a_connect_that_did_not_block_succeeds_once_more(lab, between):
+    script = python(f"""listener.accept()
+for before in range(3):
+    (end := socket.socket()).setblocking(False), os.utime(".")
+    answers = [end.connect_ex(listener.getsockname()) for _ in range(1 + before)]; far = listener.accept()[0]
+    {between}, print(answers, [end.connect_ex(listener.getsockname()) for _ in range(2)])""")
+    assert lab.client("client", "20ms").run(script, timeout=60).output == local(script, lab.scratch).output
+
+
+def test_a_server_with_a_timeout_serves_the_job_while_its_question_is_held_and_does_not_time_out(lab):
+    stale = Stale(lab, python(f"""listener.accept(), print("ready", flush=True), input()
+word = open("header").read().strip(); print("connect to me", flush=True)
+if os.fork() == 0:
+    socket.create_connection(listener.getsockname()).recv(1)
+    while word == "{OLD}": pass
+    os._exit(0)
+select.select([listener], [], [], 50), listener.accept()[0].send(b"!")
+select.select([listener], [], [], 0.001)
+while word == "{OLD}": pass
+print(word, os.wait()[1])"""), "--relay-output", spinning=1)
+    assert stale.heal().output == f"connect to me\n{NEW} 0\n"

@@ -44,11 +44,12 @@ signal.setitimer(signal.ITIMER_REAL, 0.2), os.execvp("sleep", ["sleep", "50"])""
     assert (job.status, job.output) == (-14, "question\n")
 
 
-def test_giving_a_terminal_the_modes_and_size_that_it_has_waits_for_nothing(lab):
+def test_calls_that_change_nothing_about_a_terminal_wait_for_nothing(lab):
     office = lab.client("office")
     program = script_file(lab, """import os, termios
 print("ready"), input(), os.mkdir("change")
 termios.tcsetattr(0, termios.TCSADRAIN, modes := termios.tcgetattr(0)), termios.tcsetwinsize(0, termios.tcgetwinsize(0))
+os.tcsetpgrp(0, os.tcgetpgrp(0)), os.set_blocking(os.open(os.ttyname(0), os.O_RDWR | os.O_NOCTTY), False)
 os.nice(1), modes.__setitem__(3, modes[3] & ~termios.ECHO), termios.tcsetattr(0, termios.TCSANOW, modes)
 print("echo", termios.tcgetattr(0)[3] & termios.ECHO)""")
     terminal = Terminal([str(BIN / "ahead"), "run", "--", *PYTHON.split(), str(program)], office.mount, {})

@@ -11,6 +11,7 @@
 #include "run/runtime/loader/load.h"
 #include "run/runtime/loader/plain_detection.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/open.h"
@@ -202,7 +203,7 @@ long sys_execveat(int base, const char* path, const char* const* given,
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   AHEAD_PASS(await_saving_before_exit());  // since it closes descriptors too
-  AHEAD_PASS(await_late_timers());
+  AHEAD_PASS(await_late_timers() ?: hand_over_inherited_epolls());
   Launch launch;
   if (!path) return -EFAULT;
   launch.name.assign(path);

@@ -2,6 +2,7 @@
 #include <linux/close_range.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
+#include <linux/sockios.h>
 #include <poll.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
@@ -15,13 +16,13 @@
 #include "run/runtime/syscalls/locks.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/open.h"
-#include "run/runtime/syscalls/own_connections.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/syscalls/transfers.h"
+#include "run/runtime/syscalls/unseen_descriptions.h"
 #include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/inherited.h"
@@ -95,14 +96,16 @@ long add_seals(const SyscallArgs& call) {
   return retry_on_restart([&] { return pass(call, "f", "fcntl"); });
 }
 
+// Whether the kernel would stop the process for changing that terminal.
+bool is_in_background(int fd) {
+  pid_t foreground = 0;
+  return sys(SYS_ioctl, fd, TIOCGPGRP, &foreground) == 0 && foreground != sys(SYS_getpgid, 0);
+}
+
 // Whether it gives a terminal the modes or the size that it has, as readline does at each start.
 bool changes_nothing(int fd, unsigned request, long argument) {
   const bool sets_modes = request == TCSETS || request == TCSETSW;
-  if (!sets_modes && request != TIOCSWINSZ) return false;
-  // The kernel stops a process in the background that tries.
-  if (pid_t foreground = 0; sets_modes && sys(SYS_ioctl, fd, TIOCGPGRP, &foreground) == 0 &&
-                            foreground != sys(SYS_getpgid, 0))
-    return false;
+  if (sets_modes ? is_in_background(fd) : request != TIOCSWINSZ) return false;
   constexpr size_t kModesBytes = 36, kSizeBytes = 8;  // the kernel's termios and winsize
   char now[kModesBytes], wanted[kModesBytes];
   const size_t size = sets_modes ? kModesBytes : kSizeBytes;
@@ -111,12 +114,20 @@ bool changes_nothing(int fd, unsigned request, long argument) {
          memcmp(now, wanted, size) == 0;
 }
 
+// Licence checks and UUIDs take the machine's hardware address.
+bool asks_about_interfaces(unsigned request) {
+  constexpr unsigned kRequests[] = {SIOCGIFNAME,   SIOCGIFCONF,    SIOCGIFFLAGS,
+                                    SIOCGIFADDR,   SIOCGIFBRDADDR, SIOCGIFNETMASK,
+                                    SIOCGIFHWADDR, SIOCGIFINDEX,   SIOCGIFMTU};
+  return std::ranges::count(kRequests, request) > 0;
+}
+
 bool only_asks(unsigned request) {
   constexpr unsigned kTcgets2 = 0x802c542a;
-  for (const unsigned asking : {TCGETS, TIOCGWINSZ, TIOCOUTQ, FIONREAD}) {
+  for (const unsigned asking : {TCGETS, TIOCGWINSZ, TIOCOUTQ, FIONREAD, TIOCGETD}) {
     if (request == asking) return true;
   }
-  return request == kTcgets2;
+  return request == kTcgets2 || request == TIOCGPTN || request == TIOCGDEV;
 }
 
 }  // namespace
@@ -284,7 +295,7 @@ long FileOps::set_flags(int fd, int flags) const {
     if (const long held = hold_append_mode(fd, file); held != kMustWait) return held;
   }
   const SyscallArgs call = syscall_args(SYS_fcntl, fd, F_SETFL, flags);
-  if (file.shared && is_unseen_socket(fd)) return call_now(call);
+  if (file.shared && !((now ^ flags) & O_ASYNC) && is_unseen_description(fd)) return call_now(call);
   AHEAD_PASS(pass(call, "", "fcntl"));
   if (file.kind == Kind::inherited)
     file.own.flags = (file.own.flags & ~O_APPEND) | (flags & O_APPEND);
@@ -310,6 +321,10 @@ long FileOps::control(int fd, unsigned request, long argument) const {
   }
   if (request == TIOCSPGRP && readable(number)) {
     const pid_t group = real_group(*number);
+    // bash takes the terminal back after each subshell, though it has not given it away.
+    if (pid_t foreground = 0; sys(SYS_ioctl, fd, TIOCGPGRP, &foreground) == 0 &&
+                              foreground == group && group == sys(SYS_getpgid, 0))
+      return 0;
     return pass(syscall_args(SYS_ioctl, fd, request, &group), "", "changing the process group");
   }
   if (request == TIOCSCTTY) return wait_until_committed("ioctl") ?: acquire_terminal(fd, argument);
@@ -322,6 +337,7 @@ long FileOps::control(int fd, unsigned request, long argument) const {
   // A sender asks this until it is 0, to learn that everything has been taken.
   if (request == TIOCOUTQ) AHEAD_PASS(await_shown_output());
   if (only_asks(request)) return call_now(call);
+  if (asks_about_interfaces(request)) return order_look_for_news() ?: call_now(call);
   if (!is_committed() && changes_nothing(fd, request, argument)) return 0;
   // A terminal's new modes must not apply to earlier output.
   AHEAD_PASS(wait_until_committed("ioctl"));

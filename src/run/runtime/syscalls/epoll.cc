@@ -34,6 +34,9 @@ uint64_t membership_bit(int epoll, int fd) {
   return uint64_t{1} << mix(descriptor(epoll).shared->opened_at, fd) % 64;
 }
 
+// In the set's own: the numbers of the descriptors that have ever been the kernel's members.
+uint64_t number_bit(int fd) { return uint64_t{1} << fd % 64; }
+
 void note_outside_member(int epoll) {
   program().has_outsiders_in_epoll = true;
   if (Description* set = descriptor(epoll).shared) set->has_outside_members = true;
@@ -53,6 +56,7 @@ long tidy(int epoll) {
       const long added = sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event);
       if (added != -EEXIST) AHEAD_PASS(added);
       note_outside_member(epoll);
+      descriptor(epoll).shared->given_memberships |= number_bit(interest.fd);
       if (end.shared) end.shared->given_memberships |= membership_bit(epoll, interest.fd);
     }
     drop(interest);
@@ -203,12 +207,31 @@ bool has_outside_members(int epoll) {
 
 long sys_epoll_create1(int flags) {
   OwnedFd made(sys(SYS_epoll_create1, flags));
-  if (made.get() < 0 || flags == 0) return made.keep();
-  Descriptor set{.cloexec = true, .epoll_set = ++program().epoll_sets};
+  AHEAD_PASS(made.get());
+  if (made.get() >= kMaxDescriptors) return made.keep();
+  Descriptor set{.cloexec = flags != 0, .epoll_set = ++program().epoll_sets};
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
     return set.shared = &Description::open(actor(), process(), {.flags = O_RDWR}), 0;
   }));
   return install(made, set);
+}
+
+long sys_epoll_create(int size) { return size > 0 ? sys_epoll_create1(0) : -EINVAL; }
+
+long hand_over_inherited_epolls() {
+  for (int fd = 0; fd < program().descriptor_end; fd++) {
+    Descriptor& set = descriptor(fd);
+    if (!set.epoll_set || set.cloexec) continue;
+    if (std::ranges::count(interests(), set.epoll_set, &Interest::set) > 0) {
+      AHEAD_PASS(hand_over_epoll(fd));
+    } else {
+      // That needs no wait. Whoever else has the set hands over its own members at its next use.
+      AHEAD_PASS(await_verdict());
+      std::atomic_ref(set.shared->handed_over) = true;
+      set.epoll_set = 0;
+    }
+  }
+  return 0;
 }
 
 long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
@@ -232,6 +255,13 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
   if (is_pipe && set && (interests().size() < kMaxInterests || find_interest(set, fd)))
     return change_interest(set, operation, fd, event);
   if (is_pipe) AHEAD_PASS(make_pipe_real(fd));
+  // libuv removes each descriptor that it closes, whether or not it has added it.
+  std::atomic<uint64_t>* const numbers =
+      set && fd >= 0 ? &descriptor(epoll).shared->given_memberships : nullptr;
+  if (numbers && operation == EPOLL_CTL_DEL && !(*numbers & number_bit(fd)) &&
+      !descriptor(fd).is_ours())
+    return sys(SYS_epoll_ctl, epoll, operation, fd, event);
+  if (numbers) *numbers |= number_bit(fd);
   // The kernel's set would hear nothing of bytes that pass through the job's memory.
   limit_socket(fd, TcpSocket::Freedom::read_ahead);
   if (operation != EPOLL_CTL_DEL && (is_fed_by_outsiders(fd) || is_epoll_set(fd)))

@@ -10,6 +10,7 @@
 
 namespace ahead::run {
 
+long sys_epoll_create(int size);
 long sys_epoll_create1(int flags);
 long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event);
 long sys_epoll_wait(int epoll, epoll_event* events, int count, int milliseconds);
@@ -20,6 +21,8 @@ long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec*
 
 // If `fd` is an epoll set, the kernel gets all of it, for good.
 long hand_over_epoll(int fd);
+// The same for those that are about to outlast execve.
+long hand_over_inherited_epolls();
 // Before `fd` is closed. It stays in its sets while it has a duplicate, as only the kernel's can.
 long keep_in_epoll(int fd);
 // Whether a wait on the set may tell that an outsider has sent nothing.

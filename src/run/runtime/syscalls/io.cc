@@ -21,6 +21,7 @@
 #include "run/runtime/syscalls/splice.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/syscalls/transfers.h"
+#include "run/runtime/syscalls/unseen_descriptions.h"
 #include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
@@ -291,6 +292,7 @@ long scatter(std::span<const char> bytes, std::span<const iovec> parts) {
 
 long FileOps::read(const SyscallArgs& call) const {
   const int fd = static_cast<int>(call.arguments[0]);
+  if (is_own_setting(fd)) return call_now(call);
   if (!descriptor(fd).reads_signals) return take_input(call, "reading from outside");
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
@@ -305,6 +307,7 @@ long FileOps::read(const SyscallArgs& call) const {
 
 long FileOps::write(const SyscallArgs& call) const {
   const int fd = static_cast<int>(call.arguments[0]);
+  if (is_own_setting(fd)) return call_now(call);
   AHEAD_PASS(spare_inherited_original(call));
   const Descriptor& to = descriptor(fd);
   const bool is_handed_over = is_inherited_from_share(to) && to.may_write() && !to.holds_output;

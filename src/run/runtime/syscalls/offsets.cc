@@ -4,6 +4,7 @@
 #include "run/runtime/syscalls/mount_calls.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
+#include "run/runtime/syscalls/unseen_descriptions.h"
 #include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
@@ -74,6 +75,7 @@ long FileOps::seek(int fd, int64_t offset, int whence) const {
   const Descriptor& file = descriptor(fd);
   if (file.kind == Kind::inherited && offset == 0 && whence == SEEK_CUR)
     return stream_offset(fd, file);
+  if (is_own_setting(fd)) return call_now(call);
   AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_CUR));
   if (whence >= SEEK_END && is_inherited_from_share(file))
     return wait_until_committed("seeking outside") ?: call_on_inherited(call, "f", call_outside);

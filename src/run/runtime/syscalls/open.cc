@@ -73,6 +73,26 @@ bool is_control_file(const Target& target) {
          system.f_blocks == 0;
 }
 
+// Whether it is /dev/tty, or the pseudo-terminal that the job was started on, so that one more open
+// changes nothing for anybody. Node and zsh open theirs again as they start.
+bool is_terminal_that_is_open(const struct stat& status, int flags) {
+  constexpr dev_t kPseudoTerminals = 136;
+  if (!S_ISCHR(status.st_mode)) return false;
+  if (status.st_rdev == device(5, 0)) return true;
+  if ((status.st_rdev >> 8 & 0xfff) != kPseudoTerminals || !(flags & O_NOCTTY)) return false;
+  return std::ranges::any_of(std::array{0, 1, 2}, [&](int fd) {
+    struct stat open;
+    return descriptor(fd).kind == Kind::inherited && stat_without_asking(fd, open) == 0 &&
+           FileId::of(open) == FileId::of(status);
+  });
+}
+
+// A JVM rewrites this as it starts. A checkpoint keeps the value that it had.
+bool is_own_core_filter(const Target& target) {
+  return target.proc.is_text() && target.proc.pid == process().pid &&
+         std::string_view(target.path).ends_with("/coredump_filter");
+}
+
 // A FIFO, a device, or a control file: even opening it can be seen.
 long open_outside(Target& target, int flags, mode_t mode) {
   const bool is_fifo = S_ISFIFO(target.in_share ? target.inode.mode : target.status.st_mode);
@@ -239,10 +259,13 @@ long open_on_disk(Target& target, int flags, mode_t mode) {
   if (const long own = kind == Kind::outside ? open_own_terminal(target, flags) : kUseMount;
       own != kUseMount)
     return own;
-  const bool is_terminal = S_ISCHR(target.status.st_mode) && target.status.st_rdev == device(5, 0);
-  if (kind != Kind::harmless && !is_terminal) return open_outside(target, flags, mode);
+  const bool is_unseen =
+      is_terminal_that_is_open(target.status, flags) || is_own_core_filter(target);
+  if (is_own_core_filter(target)) program().note_untracked_state();
+  if (kind != Kind::harmless && !is_unseen) return open_outside(target, flags, mode);
   AHEAD_PASS(await_verdict());
   OwnedFd opened(sys(SYS_openat, target.base, target.path, flags, mode));
+  if (is_unseen) return count_holders(opened.keep(), flags & O_CLOEXEC, false);
   return install(opened, {.kind = kind, .cloexec = (flags & O_CLOEXEC) != 0});
 }
 

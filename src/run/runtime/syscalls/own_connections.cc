@@ -12,6 +12,7 @@
 #include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/unseen_descriptions.h"
 #include "run/runtime/vfs/local.h"
 
 namespace ahead::run {
@@ -159,11 +160,9 @@ long join_queue(int fd, const Address& address, Pipe& listener, long real) REQUI
     return disconnect(fd), kRestart;
   }
   AHEAD_PASS(far.get());
-  // As after a connect that has blocked, another one is to give EISCONN.
-  if (!(flags & O_NONBLOCK)) sys(SYS_connect, fd, &address.bytes, address.length);
 
   Description& near = *descriptor(fd).shared;
-  near.state.flags = flags;
+  near.state = {flags & O_NONBLOCK ? Socket::kIsConnecting : 0, flags};
   Pipe& pipe = listener.add_connection(actor(), near,
                                        {.type = SOCK_STREAM,
                                         .near = ask_endpoint(SYS_getsockname, fd),
@@ -261,7 +260,7 @@ long connect_own(int fd, const sockaddr* given, socklen_t length) {
   const Endpoint wanted = endpoint_of(address);
   if (const JobLock lock; wanted.port == 0 || !find_listener(wanted)) return kUseMount;
   if (!is_on_this_machine(address) || ask_endpoint(SYS_getpeername, fd).port != 0) return kUseMount;
-  AHEAD_PASS(is_unseen_socket(fd) ? await_verdict() : wait_until_committed("a socket"));
+  AHEAD_PASS(is_unseen_description(fd) ? await_verdict() : wait_until_committed("a socket"));
 
   DescriptorFetch fetch;
   const bool may_join = fetch.prepare() == 0;
@@ -283,6 +282,20 @@ long connect_own(int fd, const sockaddr* given, socklen_t length) {
   if (find_room(fd, wanted, true, listener) < 0 || !listener || listener->reader()->opened_at != id)
     return kRestart;
   return join_queue(fd, address, *listener, real.get());
+}
+
+long connect_again(int fd, const sockaddr* address, socklen_t length) {
+  sockaddr given{};
+  if (!own_pipe(fd) || !own_pipe(fd)->is_connection() || length < sizeof given ||
+      length > sizeof(sockaddr_in6) || !readable(reinterpret_cast<const char*>(address), length) ||
+      take_bytes(&given, address, sizeof given) < 0 || given.sa_family == AF_UNSPEC)
+    return kUseMount;
+  return with_pipe(fd, [](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
+    AHEAD_PASS(observe_state(end));
+    if (!(end.state.offset & Socket::kIsConnecting)) return -EISCONN;
+    if (pipe.is_reset() || pipe.has_sent_end()) return kTurningReal;
+    return end.move(actor(), {end.state.offset & ~Socket::kIsConnecting, end.state.flags}), 0;
+  });
 }
 
 long accept_own(int listener, sockaddr* address, socklen_t* length, int flags) {
@@ -311,14 +324,6 @@ bool is_abandoned_connection(int listener, int fd) {
   if (peer.bytes.sin6_port != socket->tcp.abandoned_port || !(await_events(fd, 0, 0) & POLLHUP))
     return false;
   return socket->tcp.abandoned_port = 0, true;
-}
-
-bool is_unseen_socket(int fd) {
-  const JobLock lock;
-  const Description* socket = descriptor(fd).shared;
-  return socket && socket->tcp.freedom != Freedom::none && !socket->has_outside_peer &&
-         socket->holders == 1 && socket->released.at() == 0 && !program().borrows_memory &&
-         socket->opened_at > (process().checkpoint ? process().checkpoint->at : process().born_at);
 }
 
 bool has_queued_connection(int listener) {

@@ -35,12 +35,11 @@ void adopt_listener(int fd, int backlog);
 // Each gives kUseMount if the call is for the kernel.
 long connect_own(int fd, const sockaddr* address, socklen_t length);
 long accept_own(int listener, sockaddr* address, socklen_t* length, int flags);
+// As hiredis does, to learn how a connect that did not block has ended.
+long connect_again(int fd, const sockaddr* address, socklen_t length);
 // Follows the kernel's accept of `fd`. True if nobody ever made that connection: see connect_own().
 bool is_abandoned_connection(int listener, int fd);
 
-// Whether no checkpoint and no other process has this TCP socket, and no outsider knows of it. A
-// rollback then takes back whatever is done to it, by closing it.
-bool is_unseen_socket(int fd);
 // Of an own listener: whether the job's queue has a connection, and whether the kernel's has one.
 bool has_queued_connection(int listener);
 bool has_outside_connection(int listener) REQUIRES_JOB_LOCK;

@@ -21,6 +21,8 @@ using Kind = Descriptor::Kind;
 // Half of the scratch room is for select's own array.
 constexpr size_t kMostPolled = Thread::kScratchBytes / sizeof(pollfd) / 2;
 
+constexpr Time kLookForShownOutput = 4 * kMillisecond;
+
 // After a rollback there is none.
 void stop_polling() REQUIRES_JOB_LOCK {
   for (Poller& poller : job().pollers) {
@@ -154,6 +156,8 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
   long ready = 0;
   bool any_pipe = false, any_listener = false, any_theirs = false;
   bool must_order = false, times_answer = false;
+  // A server of the job's goes on serving it while output is held. Only its timeout stands still.
+  bool stops_clock = false;
   for (size_t i = 0; i < fds.size(); i++) {
     const Kind kind = descriptor(fds[i].fd).kind;
     if (kind == Kind::pipe && must_turn_real(fds[i].fd, edges ? &edges[i] : nullptr)) {
@@ -179,7 +183,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     const bool is_timed = timeout && !has_passed(timeout) && last_unshown_output();
     if (wants_input && !has_input && (is_timed || (!must_order && has_unseen_steps())) &&
         (edges && i == 0 ? has_outside_members(fds[i].fd) : is_fed_by_outsiders(fds[i].fd)))
-      must_order = true, times_answer |= is_timed;
+      must_order = true, (is_listener ? stops_clock : times_answer) |= is_timed;
   }
   if (times_answer) AHEAD_PASS(await_shown_output());
   if (any_theirs) AHEAD_PASS(await_held_streams());
@@ -201,8 +205,12 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
 
   long result = 0;
   if (ready == 0) {
-    const Time longest = kept ?: any_pipe ? to_time(kLookAgain) : 0;
-    result = any_listener ? sleep_beside_listeners(fds, theirs, timeout, longest, mask)
+    const Time longest = kept
+                             ?: stops_clock ? kLookForShownOutput
+                            : any_pipe      ? to_time(kLookAgain)
+                                            : 0;
+    result = any_listener ? sleep_beside_listeners(fds, theirs, stops_clock ? nullptr : timeout,
+                                                   longest, mask)
                           : sleep_on(theirs, timeout, longest, mask);
     if (any_pipe && may_sleep) {
       const JobLock lock;

@@ -121,7 +121,7 @@ constexpr Rule kRules[] = {
     OWN(undoable, ioctl), OWN(undoable, flock) | kFinishesWrites,
     OWN(undoable, pipe), OWN(undoable, pipe2),
     OWN(undoable, poll), OWN(undoable, ppoll), OWN(undoable, select), OWN(undoable, pselect6),
-    UNTRAPPED(epoll_create), OWN(harmless, epoll_create1), OWN(undoable, epoll_ctl),
+    OWN(harmless, epoll_create), OWN(harmless, epoll_create1), OWN(undoable, epoll_ctl),
     OWN(undoable, epoll_wait), OWN(undoable, epoll_pwait), OWN(undoable, epoll_pwait2),
     UNTRAPPED(eventfd), OWN(undoable, eventfd2),
     UNTRAPPED(timerfd_create), HARMLESS(timerfd_gettime, ""), WAITS(timerfd_settime, ""), UNTRAPPED(inotify_init),

@@ -19,6 +19,7 @@
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/signals.h"
+#include "run/runtime/syscalls/unseen_descriptions.h"
 #include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/effects.h"
@@ -186,7 +187,7 @@ long sys_setsockopt(const SyscallArgs& call) {
       freedom_with_option(static_cast<int>(call.arguments[1]), static_cast<int>(call.arguments[2]));
   limit_socket(fd, freedom);
   const bool leaves_it_ours = freedom == TcpSocket::Freedom::imitation;
-  if (freedom != TcpSocket::Freedom::none && is_unseen_socket(fd)) return call_now(call);
+  if (freedom != TcpSocket::Freedom::none && is_unseen_description(fd)) return call_now(call);
   if (is_own_listener(fd))
     return leaves_it_ours ? pass(call, "", "a socket") : leave_to_kernel(call);
   const bool is_connection = own_pipe(fd) && own_pipe(fd)->is_connection();
@@ -221,6 +222,7 @@ long sys_bind(const SyscallArgs& given) {
   AHEAD_PASS(real.redirect(call.arguments[1], length, Follow::no));
   call.arguments[2] = length;
   AHEAD_PASS(require_socket(fd));
+  if (const long asked = ask_about_network(call); asked != kUseMount) return asked;
   if (SocketPath path; read_socket_path(call.arguments[1], length, path))
     return bind_to_path(call, path);
   note_peer(fd);
@@ -228,22 +230,28 @@ long sys_bind(const SyscallArgs& given) {
 }
 
 long sys_connect(int fd, const sockaddr* address, socklen_t length) {
+  if (const long own = connect_again(fd, address, length); own != kUseMount) return own;
   AHEAD_PASS(require_socket(fd));
   Ino on_share{};
   SocketAddress real;
   AHEAD_PASS(real.redirect(address, length));
   AHEAD_PASS(prepare_address(as_word(address), length, on_share));
   if (const long own = connect_own(fd, address, length); own != kUseMount) return own;
-  note_peer(fd);
   if (readable(&address->sa_family) && address->sa_family != AF_UNIX &&
       !job().may_have_passed_on_environment.exchange(true)) {
     const JobLock lock;
     job().wakeups.supervisor = true;
   }
+  if (const long asked = ask_about_network(syscall_args(SYS_connect, fd, address, length));
+      asked != kUseMount)
+    return asked;
+  note_peer(fd);
   // With AF_UNSPEC this drops a connection and its input.
   if (readable(&address->sa_family) && address->sa_family == AF_UNSPEC)
     limit_socket(fd, TcpSocket::Freedom::none);
-  AHEAD_PASS(await_true_input(fd));
+  AHEAD_PASS(await_true_input(fd) ?: wait_until_committed("a socket"));
+  // A script that polls for its server has often started just before that listens.
+  if (const long own = connect_own(fd, address, length); own != kUseMount) return own;
   return reach(on_share, address, length, [&](const void* to, socklen_t size) {
     return pass(syscall_args(SYS_connect, fd, to, size), "", "a socket");
   });
@@ -265,6 +273,7 @@ long sys_sendto(const SyscallArgs& call) {
       own != kUseMount)
     return own;
   AHEAD_PASS(require_socket(fd));
+  if (const long asked = ask_about_network(call); asked != kUseMount) return asked;
   auto length = static_cast<socklen_t>(a[5]);
   long address = a[4];
   Ino on_share{};
@@ -331,6 +340,7 @@ long sys_receive(const SyscallArgs& call) {
     if (own != kUseMount) return own;
   }
   AHEAD_PASS(require_socket(fd));
+  if (const long asked = ask_about_network(call); asked != kUseMount) return asked;
   const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];
   if (flags & (MSG_OOB | MSG_ERRQUEUE)) return pass(call, "", "a socket");
   const long result = take_input(call, "a socket", flags & MSG_DONTWAIT);

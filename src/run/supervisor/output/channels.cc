@@ -91,14 +91,16 @@ void give_to(Description& end, Fd real) REQUIRES_JOB_LOCK {
 
 // ---- Socket pairs.
 
+// A connection is reset if its listener is closed first. Any call would take that error.
+bool has_failed(const Fd& socket) {
+  pollfd state{.fd = socket.get()};
+  return ::poll(&state, 1, 0) > 0;
+}
+
 // Writes what is unread in `pipe` through the real socket that now writes there.
 void refill(const Fd& writer, Pipe& pipe) REQUIRES_JOB_LOCK {
   const std::string bytes = drain(pipe);
-  // A connection is reset if its listener is closed first. A send would take that error.
-  const auto is_reset = [&] {
-    pollfd state{.fd = writer.get()};
-    return pipe.is_connection() && ::poll(&state, 1, 0) > 0;
-  };
+  const auto is_reset = [&] { return pipe.is_connection() && has_failed(writer); };
   if (is_reset()) return;
   int usual = 0;
   socklen_t length = sizeof usual;
@@ -129,6 +131,10 @@ void refill(const Fd& writer, Pipe& pipe) REQUIRES_JOB_LOCK {
 void shut_down_as_job_has(const Fd& real, const Pipe& pipe) REQUIRES_JOB_LOCK {
   Description* end = pipe.reader();
   if (!end) return;
+  if (pipe.is_connection() && !(end->state.offset & Socket::kIsConnecting) && !has_failed(real)) {
+    const sockaddr anywhere{.sa_family = AF_INET, .sa_data = {}};  // it is connected already
+    std::ignore = ::connect(real.get(), &anywhere, sizeof anywhere);
+  }
   if (end->state.offset & Pipe::kShutWrite) ::shutdown(real.get(), SHUT_WR);
   if (end->state.offset & Pipe::kShutRead) ::shutdown(real.get(), SHUT_RD);
 }
