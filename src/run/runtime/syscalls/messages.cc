@@ -153,7 +153,8 @@ long use_real_queue(const SyscallArgs& call, int which) {
   };
   if (which == 0) on_queue([](SystemVObject& queue) { queue.last_caller = program().real_pid; });
   const long result = call_outside(call);
-  if (result >= 0) on_queue([&](SystemVObject& queue) { note_real_use(queue, which); });
+  if (result >= 0)
+    on_queue([&](SystemVObject& queue) REQUIRES_JOB_LOCK { note_real_use(queue, which); });
   return result;
 }
 
