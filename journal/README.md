@@ -196,6 +196,8 @@ three entries below are the place to start.
 | [turns-and-colleagues](turns-and-colleagues.md) | Why did warnings not help a build that takes turns? |
 | [where-the-time-goes](where-the-time-goes.md) | What is the main job's limit, and where does the rest of its time go? |
 | [lines-and-turns](lines-and-turns.md) | How does a build print more than its terminal holds without missing its turn? |
+| [huge-heaps](huge-heaps.md) | What stopped every parallel build in the middle, and how do programs' heaps get huge pages without harming a sparse one? |
+| [forks-of-a-pipeline](forks-of-a-pipeline.md) | How does a pipeline's reader keep its checkpoint without rolling back a bystander? |
 | [turns](turns.md) | What must the turns of a printing build cost, and what do they? |
 | [local-disk-cliffs](local-disk-cliffs.md) | Why did a JVM pay three round trips for each class, and what is left? |
 | [guarded-tmpdir](guarded-tmpdir.md) | How can changes to the share overtake a compiler's temporary files, and no outsider tell? |
