@@ -43,6 +43,25 @@ But no batch is sent while a change in it follows from a backlog, so behind a ba
 - **That temporary files are most of the gap.** With turns of full size on a busy machine they were 3 ms of about 70. Copying and repeating looks was 38, and putting the batch together 26.
 - **That the gap's 11 ms would all come off the turn.** It fell from 114 ms to 107, and the flight grew. We do not know why.
 
+## Gathering lines and checks
+
+**The problem.** We timed each kind of effect in turns of 30 commands, on four cores with the compilers at the lowest priority. Repeating looks took about 3 ms, temporary files 0.7 and the checks themselves 0.1.
+The lines took from 0.5 to 14 ms, since each waits twice for a thread to wake, just as 32 compilers start. Both large parts come of the journal's order, in which a line is followed by its own command's checks, and those by the next line.
+
+**The change.** Each effect notes the last one in its causal past. The releaser then makes lines together, and checks together, as far as that allows (`output/effect_order.h`), and gives a terminal up to 16 KiB of lines in one write.
+On those four cores a turn's effects took 4 to 20 ms before, typically 9, and 3 to 15 after, typically 5. Those were different runs on a busy machine.
+
+**The simulator refuted the first version** within 700 seeds. A process that has printed a guessed line takes no new checkpoint to hear of an *older* check, since that one used to be over before the line was shown.
+If the line overtakes the check and the check fails, the line must be taken back. So hearing of an effect now also counts as a cause of the effects that were made under the same checkpoint.
+
+| Not built | Why not |
+|---|---|
+| Opening the terminal again with `O_NONBLOCK`, or interrupting the write | A line could be split, and an outsider's output come between |
+| Spinning instead of sleeping for the hand-over | Both threads often share a core |
+| Making temporary files after the batch is sent | After a crash a line would have been shown without the file that came before it |
+| Several smaller turns on their way at once, each a third of the slots | A turn's cost is about 66 ms and 1.2 for each command, so this promised 78. But a compiler guesses for most of a turn, and its guesses would fall in the batches of the other groups. Its object would wait for the last of those |
+| Handing the next batch to the daemon before the effects are made | It would hide the daemon's 5 to 10 ms, but needs a way to take a batch back from every layer down to the link |
+
 ## What stands in the way
 
 A turn takes about 107 ms, where the floor is 62.

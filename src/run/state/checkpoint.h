@@ -14,6 +14,7 @@
 namespace ahead::run {
 
 struct Handoff;
+struct Output;
 
 // The file that a process runs: see runtime/vfs/running_programs.h.
 struct RunningProgram {
@@ -91,6 +92,7 @@ struct Checkpoint {
   // from anybody on a checkpoint whose effects had been seen.
   Position seers_checkpoint = 0;
   Position heard_though_seen = 0;
+  Output* group = nullptr;  // the first of the outside effects that would go back to it
 
   // For Form::of_zygote.
   Zygote* zygote = nullptr;

@@ -106,6 +106,7 @@ void Description::release(Process& actor, Process& holder) {
                                    owns_local_locks ? unlock : Mutation{},
                                    is_seen ? Risk::unguarded : Risk::none);
     if (is_out_of_sight(*this)) actor.antecedents.change = last_seen_step;
+    closing->is_unseen = is_out_of_sight(*this) && !is_seen;
     closing->opened = this;
     last_use = closing->at;
     if (owns_local_locks) job().local_locks.add(*closing);

@@ -169,12 +169,15 @@ void Process::note_effect(const Record& record) {
 
 void Process::note_outside_effect(Output& output, Risk risk) {
   output.risk = risk;
+  output.last_temporary = antecedents.overtaken;
+  output.last_cause = std::max({antecedents.effect, antecedents.risk, antecedents.in_flight,
+                                antecedents.told, antecedents.streamed.last});
   if (risk != Risk::none && risk != Risk::unguarded) {
     if (risk != Risk::testable || !may_join_group()) {
       AHEAD_CHECK(may_risk_effect());
       antecedents.risk = output.at;
       group_stream_bytes = 0;
-      if (risk != Risk::check) effect_group = output.at;
+      if (risk != Risk::check) effect_group = output.at, checkpoint->group = &output;
     }
     output.group = risk == Risk::check ? output.at : effect_group;
     const Anchor before = anchor;

@@ -71,8 +71,8 @@ struct Process {
   // into a batch. Until then the effects can be undone along with a later guess, and nobody can
   // tell.
   bool may_guess() const;
-  // A checkpoint that only one child has come after still serves to hear from that child. If the
-  // news is wrong the child starts over anyway, and nobody can tell that it is also born again.
+  // A checkpoint whose effects only one process has seen may still serve to hear from that one: a
+  // new child, or the other end of a pipeline. If the news is wrong, that one goes back anyway.
   const Process* may_hear_from() const;
   // Its checkpoint also serves for an outside effect that may fail, its own or one that it hears
   // of. That takes more than a guess does: see run/state/effects.h.

@@ -124,6 +124,11 @@ struct Output : Writing {
   Position guesses_follow;
   bool awaits_readers;  // a check that fails if what it has `streamed` is in a backlog
   bool adds_returns;    // on the job's own terminal, by its modes at the time
+  // No outsider can tell when it is made, as in the guarded $TMPDIR.
+  bool is_unseen;
+  // The last change to the guarded $TMPDIR in its process's past, and the last other effect that it
+  // follows from or would be rolled back with. See run/supervisor/output/effect_order.h.
+  Position last_temporary, last_cause;
   const Change* appended;
 
   char* data() { return reinterpret_cast<char*>(this + 1); }

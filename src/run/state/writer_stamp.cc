@@ -98,6 +98,10 @@ bool WriterStamp::observe(Process& observer, Key fact) {
   }
   if (depends) {
     observer.antecedents.learn({.risk = risk});
+    // An older effect than its own is no new risk. But if that fails, its own goes back too.
+    Output* const own = observer.checkpoint->group;
+    if (own && observer.effect_group > journal.last_boundary())
+      own->last_cause = std::max(own->last_cause, std::min(risk, own->at - 1));
     Edge& edge = journal.append<Edge>(&observer);
     edge.key = fact ?: key();
     knower_ = &observer;

@@ -301,6 +301,7 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
   const bool is_unseen = risk == Risk::none && (is_nameless || is_guarded(*subject)) &&
                          !job().local.exposures.is_exposed(subject->id, 0);
   if (is_unseen) actor().antecedents.change = last_seen_step;
+  change.is_unseen = is_unseen;
   change.plan = plan_;
   // A test runner empties the file that captures output after each test. That is a copy of nothing.
   const bool empties_scratch = is_nameless && is_unseen && action == Output::Action::change_local &&

@@ -34,7 +34,7 @@ class Outside {
   Outside(std::vector<ReservePlace> places, RedoLog* redo_log)
       : redo_log_(redo_log), reserves_(std::move(places)), streams_(reserves_) {}
 
-  // These are called on the releaser's thread, in the journal's order, without the job's lock. The
+  // These are called on the releaser's thread, in causal order, without the job's lock. The
   // first two return 0 or an errno.
 
   // Before any of a group is made: whether its testable effects will all work.

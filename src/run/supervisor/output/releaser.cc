@@ -6,6 +6,7 @@
 #include "run/supervisor/batches/dates.h"
 #include "run/supervisor/batches/rechecks.h"
 #include "run/supervisor/mount_writers.h"
+#include "run/supervisor/output/effect_order.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/command_group.h"
 #include "run/supervisor/start/region.h"
@@ -102,6 +103,7 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     channels_.tend(next == groups.end() ? range.boundary->at : next->first - 1);
   };
   tend_up_to_group_after(0);
+  if (!groups.empty() && !channels_.has_fifos()) gather_like_effects(outputs);
   checks.forget_answers();
   Outcome outcome;
   for (Output* output : outputs) {
@@ -110,7 +112,7 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     if (error == 0) error = outside_.make(*output);
     if (output->risk != Risk::check) {
       // The next check's looks may follow this, if only a line that an outsider has missed.
-      if (!is_in_guarded_folder(*output)) checks.forget_answers();
+      if (!output->is_unseen && !is_in_guarded_folder(*output)) checks.forget_answers();
     } else if (output->guesses_follow && hold_clock() >= held_until) {
       outcome = {.failed = output, .needs_recheck = true};
       break;

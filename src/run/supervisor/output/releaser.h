@@ -1,5 +1,5 @@
-// Makes a batch's outside effects, in the journal's order, and then frees its records. That may
-// block on a disk, so it has a thread of its own.
+// Makes a batch's outside effects, in their order (effect_order.h), and then frees its records.
+// That may block on a disk, so it has a thread of its own.
 //
 // A batch with effects that may fail is first attempted, between the server's verdict and its
 // confirmation: see run/state/effects.h. Any other batch's output leaves after its confirmation.

@@ -20,6 +20,7 @@ constexpr Time kPatience = 200 * kMillisecond, kPatienceForBatch = kSecond;
 constexpr Time kSlowFor = 5 * kSecond;
 
 bool is_file(const Sink& sink) { return S_ISREG(sink.status.st_mode); }
+bool is_terminal(const Sink& sink) { return S_ISCHR(sink.status.st_mode); }
 
 // The kernel sets the offset after an append by the size that it last heard of, and the job's own
 // changes to the share pass it by.
@@ -86,7 +87,8 @@ void take_input(Output& taking) {
 int Streams::test(std::span<Output* const> group) {
   std::map<const Sink*, uint64_t> bytes;
   for (const Output* output : group) bytes[output->sink] += output->patch.length;
-  if (!bytes.empty()) write_gathered(false);
+  if (bytes.size() > 1 || (!bytes.empty() && !joins(*bytes.begin()->first, bytes.begin()->second)))
+    write_gathered(false);
   for (const auto& [sink, count] : bytes) {
     if (!is_file(*sink)) {
       if (const int error = await_room(*sink, count)) return error;
@@ -142,7 +144,7 @@ int Streams::make(Output& output) {
   // One long write() to a file is held as several records, and nobody's bytes may come between.
   const bool goes_on = is_file(sink) && output.has_patch() && output.patch.offset > 0;
   const bool is_first_of_group = output.group == output.at && !goes_on;
-  if (&sink != gathered_for_ || is_first_of_group) write_gathered(false);
+  if (&sink != gathered_for_ || (is_first_of_group && !is_terminal(sink))) write_gathered(false);
   if (output.action == Output::Action::append_from_now) {
     write_gathered(false);
     ::fcntl(sink.fd, F_SETFL, ::fcntl(sink.fd, F_GETFL) | O_APPEND);
@@ -168,7 +170,15 @@ int Streams::make(Output& output) {
   }
   if (gathered_.empty()) first_gathered_ = output.at;
   gather(sink, {output.patch.data, output.patch.length}, goes_on);
-  return is_first_of_group && !is_file(sink) ? write_gathered(true) : 0;
+  return is_first_of_group && !is_file(sink) && !is_terminal(sink) ? write_gathered(true) : 0;
+}
+
+// Each write to a terminal goes through a thread, and cannot be refused. So groups share one, as
+// long as they are no more together than one of them may be.
+bool Streams::joins(const Sink& sink, uint64_t bytes) const {
+  for (const std::string& piece : gathered_) bytes += piece.size();
+  return &sink == gathered_for_ && is_terminal(sink) &&
+         bytes <= StreamBuffer::of(sink.fd, sink.status.st_mode).capacity;
 }
 
 // A write of up to PIPE_BUF is never split, which keeps the lines of parallel writers whole. As

@@ -55,6 +55,7 @@ class Streams {
   using Pieces = std::deque<std::string>;
 
   void gather(Sink& sink, std::string_view bytes, bool goes_on);
+  bool joins(const Sink& sink, uint64_t bytes) const;
   int await_room(const Sink& sink, uint64_t bytes);
   int write_gathered(bool may_refuse);
   void write_to_file(const Sink& sink, std::string_view bytes);
