@@ -236,7 +236,7 @@ class ServerFaults(Schedule):
                 ballast.await_another_pack(slot)
                 blows = [(self.restart, [slot]), (self.restart, [self.dice.choice(others)]), (self.restart, [slot, *others]),
                          (self.pause, [self.dice.choice(others)]), (self.partition, [slot])]
-                blow, victims = self.dice.choice(blows + [(lambda *slots: self.cut_power(slots), [slot])] * 2 * self.rig.harsh)
+                blow, victims = self.dice.choice(blows + [(self.cut_power, [[slot]])] * 3 * self.rig.harsh)
                 self.details["blows"].append([blow.__name__, victims])
                 blow(*victims)
                 self.rig.slow_file(slot).write_text("250")

@@ -10,6 +10,7 @@ from harness.rigs.leases import await_leases, metric
 from harness.stale import await_rest
 
 pytestmark = pytest.mark.lab(leases=True)
+ELECTS_WITHIN_A_TERM = pytest.mark.lab(leases=True, servers=3, settings=["cluster.failure_timeout = '150ms'"])
 
 TREE = "mkdir -p top/below; echo old > top/below/file; echo calm > top/other; ln -s below/file top/link"
 LOOKS = "cat top/link; ls -l top top/below; stat -c %s top/below/file; test -e top/below/new || echo absent; cd top/below; cat ../other"
@@ -60,7 +61,8 @@ def test_a_clients_own_changes_are_seen_and_recall_nothing(lab, writer):
 
 
 @pytest.mark.parametrize("fault, start", [("a cut link", "start_plain"), ("a stopped daemon", "start_plain"), ("a stopped daemon", "start"),
-                                          ("a failover", "start_plain"), ("a skewed clock", "start")])
+                                          ("a failover", "start_plain"), ("a skewed clock", "start"),
+                                          pytest.param("a quick election", "start_plain", marks=ELECTS_WITHIN_A_TERM)])
 def test_a_silent_holder_lets_the_writer_go_and_is_never_stale(lab, fault, start):
     office, centre = holder(lab, skew="-5m" if fault == "a skewed clock" else None)
     # It reads all the time, and says of each answer whether the change had been saved when it asked.
@@ -73,9 +75,12 @@ while True:
     if was_saved:
         raise SystemExit(print(text, end=""))'""")
     reader.read_line()
+    sequencer = lab.leader() if fault == "a quick election" else None
     office.daemon("pause") if fault == "a stopped daemon" else office.link("--cut")
     if fault == "a failover":
         lab.server(1, "kill"), lab.server(1, "start")
+    if sequencer:
+        lab.server(sequencer, "kill")
     centre.plain(f"echo new > top/below/file; : > {saved}; sleep 0.2")
     office.daemon("resume") if fault == "a stopped daemon" else office.link("--heal")
     assert reader.finish().output == "new\n"
