@@ -27,7 +27,9 @@ void Replica::begin(const std::string& sequencer, Subscribe stream, uint32_t cro
   if (streaming_) {
     options_.tell_sequencer(Unsubscribe{});
     if (awaited_since_) awaited_since_ = Clock::now();
-    if (chosen_ == sequencer) kept_until_ = Clock::now() + kLongestFailover + 2 * jitter();
+    // The larger the crowd, the more its handshakes would add to the backlog.
+    const auto grace = std::min<Clock::duration>(2 * kTimePerDial * crowd, kLongestFailover);
+    if (chosen_ == sequencer) kept_until_ = Clock::now() + grace + 2 * jitter();
   }
   check_in(0s);
 }

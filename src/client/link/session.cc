@@ -141,6 +141,8 @@ void Session::advance(StreamId id) {
            stream.sent++) {
         const OpenBatch& next = stream.open[stream.sent];
         if (stream.sent > 0 && next.after != stream.open[stream.sent - 1].id) break;
+        // A new sequencer refuses its predecessor's dates, and would skip all that follows.
+        if (stream.sent > 0 && stream.doubts_date) break;
         if (next.is_large() && deadlines_.window_for &&
             stream.bulk_bytes() >= deadlines_.window_for(id))
           break;
@@ -221,6 +223,7 @@ void Session::receive(Judgement judgement) {
   if (stream.last_bulk == batch) stream.last_bulk = 0;
   // Those behind a failed one have been answered already.
   if (stream.sent == 0 || stream.open.front().id != batch) return;
+  stream.doubts_date = false;
   if (!judgement.busy) stream.window = SIZE_MAX;
   if (judgement.busy && !judgement.verdict.conflicts.empty()) stream.window = kBusyWindow;
   // It is sent again with a new date, and has then expired if its sender has gone.
@@ -312,6 +315,8 @@ void Session::disconnected() {
   for (auto& [id, stream] : streams_) {
     stream.sent = stream.obsolete = stream.last_bulk = 0;
     stream.is_floor_known = false;
+    stream.doubts_date = !stream.open.empty() && stream.open.front().sendings > 0 &&
+                         stream.open.front().content->batch.date;
     for (OpenBatch& open : stream.open) open.presented.reset();
   }
 }

@@ -83,7 +83,7 @@ void Sequencer::found_share() {
 // A predecessor's reservations were in its memory, so each kind is taken to cover every fact.
 void Sequencer::take_office(Clock::time_point now) {
   set_clock(now);
-  constexpr size_t kCrowdStreams = 64;
+  constexpr size_t kCrowdStreams = 16;
   if (backdating_.now() && sessions_.streams() >= kCrowdStreams) expect_crowd();
   read_locks_.inherit();
   // Clients count both holds and leases from when they asked, so the election has used up much.

@@ -65,6 +65,18 @@ TEST_F(SessionTest, ResendsWhatIsOpenWithWhatItHasHeard) {
   EXPECT_THAT(heard, ElementsAre("1 passed"));
 }
 
+TEST_F(SessionTest, SendsNothingBehindADateThatANewSequencerWillRefuse) {
+  Batch dated{kStream, 1};
+  dated.date = Date{.epoch = 7};
+  session.submit(dated, [](const Batch&, const Result<Judgement>&) {});
+  submit(2, 1), submit(3, 2);
+  EXPECT_THAT(take_sent(), ElementsAre("1 after 0", "2 after 1", "3 after 2"));
+  session.connected();
+  EXPECT_THAT(take_sent(), ElementsAre("1 after 0"));
+  judge(1, passed);  // as it had been before the failover
+  EXPECT_THAT(take_sent(), ElementsAre("2 after 0", "3 after 2"));
+}
+
 TEST_F(SessionTest, LearnsItsFloorFromARepeatedVerdict) {
   submit(1, 0);
   session.connected();
