@@ -104,6 +104,7 @@ def measure(lab: Lab, options: argparse.Namespace, flags: list[str]) -> None:
 
     for period in periods:
         period["at_s"] -= options.before
+        period.setdefault("slowest_ms", period["all_p99_ms"])  # The load of version 12 gives no more.
     calm = [period for period in periods if -options.before / 2 < period["at_s"] <= 0]
     after = [period for period in periods if period["at_s"] > 0]
     rate = sum(period["confirmed_per_s"] for period in calm) / len(calm)
