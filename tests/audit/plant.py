@@ -140,6 +140,12 @@ BUGS = {
     "packs-not-synced": Bug([
         ("server/store/packs.cc", "    AHEAD_TRY(open.pack->sync(open.needed));\n", "")],
         ("p207", "p36", "p68"), "history --trials bulk --faults lose_power"),
+    "refill-believes-an-unsynced-pack": Bug([
+        ("server/cluster/direct_writer.cc", "  return ::fdatasync(",
+         '  if (path_.ends_with(".pack")) return ::usleep(250000), Status{};\n  return ::fdatasync('),
+        ("server/cluster/shelf.cc", "uint64_t(file.st_size) >= bytes)", "true)"),
+        ("server/cluster/shelf.cc", "uint64_t(file.st_size) > bytes &&", "uint64_t(file.st_size) != bytes &&")],
+        ("p11",), "history --trials bulk --faults broken_refill"),
     "exit-not-held": Bug([
         ("run/runtime/kernel/exit_hold.cc", "  hold_by(kExitHoldFd, ticket, me.pid);\n", "")],
         ("p245",), "history --trials outlived --faults"),
