@@ -188,6 +188,7 @@ class Link {
   void tick_in(Clock::duration delay);
   void tick();
   void search(Clock::time_point now, Clock::duration lost_for);
+  void restore_spare_lines(Clock::time_point now);
   bool is_sequencer_late() const;
   void add_members();
   bool is_time_to_ask_everybody(Clock::time_point now, Clock::duration lost_for) const;

@@ -86,7 +86,11 @@ void Link::tick() {
   const Clock::duration silent =
       !current_ ? now - last_contact_ : now - current_->silent_since.value_or(now);
   const Clock::duration lost_for = std::max(waited, silent);
-  if (!current_ || lost_for > round_trip() + kLateAfter) search(now, lost_for);
+  if (!current_ || lost_for > round_trip() + kLateAfter) {
+    search(now, lost_for);
+  } else {
+    restore_spare_lines(now);
+  }
   if (current_ && now - current_->last_ping >= idle_ping_ - kBusyTick) ping(*current_);
 
   if (lost_for < kTroubleAfter + 2 * round_trip()) {
@@ -140,12 +144,31 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
     const auto every = line.will_tell || will_be_told ? 1s : &line == current_ ? 250ms : interval;
     if (line.open && now - line.last_ping >= every) ping(line);
   }
+  // The successor has been found. A crowd's handshakes with the server that has failed can wait.
+  const auto is_greeting = [this](const Line& line) {
+    return line.said_hello && !line.closed && &line != current_;
+  };
+  if (epoch_ != 0 && (busy || std::ranges::any_of(lines_, is_greeting)) &&
+      lost_for < round_trip() + kAskEverybodyAfter)
+    return;
   for (Server& server : servers_) {
     if (is_elsewhere(server) && !may_have_moved_) continue;
     const bool has_hope = std::ranges::any_of(lines_, [&](const Line& line) {
       return line.server == &server && is_worth_waiting_for(line, now);
     });
     if (!has_hope && now >= server.next_dial) dial_server(server);
+  }
+}
+
+// Otherwise the next failover would begin with a whole crowd's handshakes.
+void Link::restore_spare_lines(Clock::time_point now) {
+  constexpr int kMostFailures = 100;  // it has probably been removed
+  constexpr Clock::duration kPause = 5s;
+  const Clock::duration pause = kPause + kPause * (static_cast<uint64_t>(session_id_) % 64) / 64;
+  for (Server& server : servers_) {
+    if (server.holds_volume == true && !server.refuses_us && server.failures < kMostFailures &&
+        now >= server.next_dial + pause && std::ranges::count(lines_, &server, &Line::server) == 0)
+      dial_server(server);
   }
 }
 

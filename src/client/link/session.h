@@ -128,7 +128,7 @@ class Session {
     // As its last verdict gave it. A new sequencer does not know it until a batch has brought it.
     std::optional<TimeFloor> floor;
     bool is_floor_known = false;
-    bool doubts_date = false;  // its first batch has one, and was sent on an earlier connection
+    bool doubts_date = false;    // its first batch has one, and was sent on an earlier connection
     bool was_overtaken = false;  // since it was last idle
     bool ended = false;
     bool is_draining = false;  // sent again behind the obsolete ones, a batch would expire again
