@@ -148,6 +148,8 @@ three entries below are the place to start.
 | [backups-that-mislead](backups-that-mislead.md) | How does a backup know that a base is needed, a snapshot recent, and which number a volume had? |
 | [parallel-backups](parallel-backups.md) | How can a backup copy volumes side by side, and go into a pipe? |
 | [snapshot-differences](snapshot-differences.md) | How do the servers tell what has changed since a snapshot that is gone? |
+| [many-volumes](many-volumes.md) | How does a share get 16,640 volumes, and an idle one come to cost no thread? |
+| [operators-tools](operators-tools.md) | How are load, reserved room, locked snapshots and a rollback in place done? |
 | [volumes](volumes.md) | How is one tree spread over groups of servers, and a part of it moved while in use? |
 | [ordering](ordering.md) | How does one job use several volumes, with no trip to the client and no two-phase commit? |
 | [connections](connections.md) | How do TLS, priorities and compression fit on one connection? |

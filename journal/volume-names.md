@@ -18,7 +18,7 @@ A volume stays in its folder. Moving it would change `..` in one volume and the 
 | Give it an empty generation, as for a lost one | An idle volume | Servers that have gone back in time, which is meant for disasters |
 | **Take its name, close its root and remove its files** | An idle volume, and a round trip for each folder | An `rm -r`, with leases recalled and guesses checked as usual |
 
-These were weighed by reading, and only the last was built. An idle volume is some 70 threads on each server of its group, and there can be 255. Stopping it once no client can remember it is left open.
+These were weighed by reading, and only the last was built. An idle volume is some 70 threads on each server of its group, and there can be 255. It now [falls asleep](many-volumes.md).
 
 Three things elsewhere assumed that paths never change:
 

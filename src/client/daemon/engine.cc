@@ -56,48 +56,44 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       held_locks_(config.notes_folder() + "/locks"),
       closed_files_(io, std::bind_front(&Engine::tell_of_closes, this),
                     std::bind_front(&CloseReports::note, &close_reports_)),
-      router_(
-          io,
-          {.tls = std::move(tls),
-           .servers = config.servers,
-           .patience = config.patience,
-           .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
-           .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
-           .on_leases =
-               [this](VolumeId volume, const LeaseNews& news) {
-                 follow_a_live_link();
-                 read_leases_.receive(volume, news);
-               },
-           .on_trouble = on_news_,
-           .on_timing = [this] { read_leases_.note_clock_offset(clock_offset_for_jobs()); },
-           .on_fullness = [this](VolumeId volume,
-                                 bool is_full) { rooms_.note_fullness(volume, is_full); },
-           .discover_servers = config.discover_servers,
-           .members = load_members(config),
-           .on_members =
-               [config](VolumeId volume, const std::vector<std::string>& members) {
-                 if (volume == VolumeId::root) save_members(config, members);
-               },
-           .handles_for = std::bind_front(&Engine::handles_for, this),
-           .doubts_about = std::bind_front(&GroupHistory::doubts_about, &groups_),
-           .deadlines_in = std::bind_front(&Engine::deadlines_in, this),
-           .is_patient = std::bind_front(&JobDeadlines::is_patient, &job_deadlines_),
-           .packer = &packer_,
-           .wants_office_keys = !config.office_cache.empty(),
-           .seen_earlier = cache.saved_points(),
-           .on_lost_with_site = std::bind_front(&Engine::leave_note_of_losses, this),
-           .on_warning = [this](VolumeId volume,
-                                Warning warning) { warnings_.receive(volume, std::move(warning)); },
-           .on_warning_end =
-               [this](VolumeId volume, WarningEnd end) {
-                 cache_filler_.take_hint(end.facts);
-                 warnings_.receive(volume, end);
-               },
-           .may_rest =
-               [this](VolumeId volume, bool) {
-                 return std::ranges::none_of(
-                     held_, [volume](const auto& open) { return volume_of(open.first) == volume; });
-               }}),
+      router_(io, {.tls = std::move(tls),
+                   .servers = config.servers,
+                   .patience = config.patience,
+                   .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
+                   .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
+                   .on_leases =
+                       [this](VolumeId volume, const LeaseNews& news) {
+                         follow_a_live_link();
+                         read_leases_.receive(volume, news);
+                       },
+                   .on_trouble = on_news_,
+                   .on_timing = [this] { read_leases_.note_clock_offset(clock_offset_for_jobs()); },
+                   .on_fullness = [this](VolumeId volume,
+                                         bool is_full) { rooms_.note_fullness(volume, is_full); },
+                   .discover_servers = config.discover_servers,
+                   .members = load_members(config),
+                   .on_members =
+                       [config](VolumeId volume, const std::vector<std::string>& members) {
+                         if (volume == VolumeId::root) save_members(config, members);
+                       },
+                   .handles_for = std::bind_front(&Engine::handles_for, this),
+                   .doubts_about = std::bind_front(&GroupHistory::doubts_about, &groups_),
+                   .deadlines_in = std::bind_front(&Engine::deadlines_in, this),
+                   .is_patient = std::bind_front(&JobDeadlines::is_patient, &job_deadlines_),
+                   .packer = &packer_,
+                   .wants_office_keys = !config.office_cache.empty(),
+                   .seen_earlier = cache.saved_points(),
+                   .on_lost_with_site = std::bind_front(&Engine::leave_note_of_losses, this),
+                   .on_warning =
+                       [this](VolumeId volume, Warning warning) {
+                         warnings_.receive(volume, std::move(warning));
+                       },
+                   .on_warning_end =
+                       [this](VolumeId volume, WarningEnd end) {
+                         cache_filler_.take_hint(end.facts);
+                         warnings_.receive(volume, end);
+                       },
+                   .may_rest = std::bind_front(&Engine::may_rest, this)}),
       notes_folder_(config.notes_folder()),
       close_reports_(io, router_),
       office_(io, config.office_cache),
@@ -468,6 +464,17 @@ void Engine::note_space(VolumeId volume, const std::optional<Space>& space) {
       space && !stopped() && router().link(volume).version() >= kFreeSpaceGuessVersion;
   cache_.index().lease_table().space[uint32_t(volume)] =
       can_be_guessed ? figure_of(*space).value() : 0;
+}
+
+// The servers do not see what programs read under leases, so they are told of that by a question.
+bool Engine::may_rest(VolumeId volume, bool is_asked, Clock::duration idle) {
+  const Clock::duration lately = is_asked ? idle - 1s : 2s;
+  if (read_leases_.was_read_within(volume, std::chrono::nanoseconds(lately).count())) {
+    if (is_asked) router_.ask(FetchSpace{root_of(volume)}, Lane::urgent, [](const Reply&) {});
+    return false;
+  }
+  return std::ranges::none_of(
+      held_, [volume](const auto& open) { return volume_of(open.first) == volume; });
 }
 
 void Engine::hold(Ino ino) {

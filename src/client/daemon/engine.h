@@ -115,6 +115,7 @@ class Engine {
   void note_use(Ino ino, Aspect aspect, Usage* usage);
   void note_wrong(const Batch& batch, const Verdict& verdict);
   void serve_takers();
+  bool may_rest(VolumeId volume, bool is_asked, Clock::duration idle);
   void keep_open();
   void keep_open_later();
   void save_later();

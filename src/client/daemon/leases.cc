@@ -123,6 +123,15 @@ void Leases::withdraw(Ino ino) {
   table_.withdrawals++;
 }
 
+bool Leases::was_read_within(VolumeId volume, Time time) const {
+  const auto found = volumes_.find(volume);
+  if (!uses_ || found == volumes_.end()) return false;
+  Time latest = 0;
+  found->second->holder.for_each_folder(
+      [&](Ino folder, size_t, Time) { latest = std::max(latest, stamp_of(folder)); });
+  return latest != 0 && boot_time() - latest < time;
+}
+
 Time Leases::stamp_of(Ino ino) const {
   const uint32_t slot = table_.slot_of(ino);
   const LeaseUses::Use& use = uses_->uses[slot];

@@ -54,6 +54,7 @@ class Leases {
   LostPages& lost_pages() { return table_.lost_pages; }
   void note_clock_offset(Time offset) { table_.clock_offset = offset; }
   void note_activity();
+  bool was_read_within(VolumeId volume, Time time) const;
   // A program has had to ask the servers about the inode, or about a name in it.
   void note_miss(const Inode& inode, bool is_waiting);
 

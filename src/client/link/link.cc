@@ -114,9 +114,8 @@ void Link::ask_sequencer(Request request, Session::OnReply on_reply) {
 }
 
 void Link::tell(const ToServer& message) {
-  // Leases lapse by themselves, so giving one back is not worth a connection.
-  const auto* const leases = std::get_if<KeepLeases>(&message);
-  if (!leases || leases->asked_at != 0) note_use();
+  // A client that is busy in any volume renews its leases in all.
+  if (!std::holds_alternative<KeepLeases>(message)) note_use();
   if (!current_) return;
   // A job can send these without end, and nothing answers them. A lost one costs only time.
   if (std::holds_alternative<AskWarnings>(message) &&

@@ -72,8 +72,9 @@ class Link {
     std::function<void(VolumeId, Warning)> on_warning;
     std::function<void(VolumeId, WarningEnd)> on_warning_end;
     // Whether it may hang up until there is work, so that the volume can fall asleep. The flag says
-    // that the sequencer has asked for that.
-    std::function<bool(VolumeId, bool is_asked)> may_rest = [](VolumeId, bool) { return false; };
+    // that the sequencer has asked for that. The link has had no work for `idle`.
+    using MayRest = std::function<bool(VolumeId, bool is_asked, Clock::duration idle)>;
+    MayRest may_rest = [](VolumeId, bool, Clock::duration) { return false; };
     Dialer dialer = dial;
   };
 

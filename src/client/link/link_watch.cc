@@ -37,8 +37,9 @@ void Link::note_use() {
 
 // To the rest of the client this is a connection that was lost, and comes back when it is needed.
 void Link::consider_resting(bool is_asked) {
-  if (session_.waiting() || Clock::now() - last_used_ < kRestAfter ||
-      !options_.may_rest(options_.volume, is_asked))
+  const Clock::duration idle = Clock::now() - last_used_;
+  if (session_.waiting() || idle < kRestAfter ||
+      !options_.may_rest(options_.volume, is_asked, idle))
     return;
   is_resting_ = true;
   for (Line& line : lines_) {

@@ -84,12 +84,12 @@ Link& Router::link(VolumeId volume) {
 }
 
 // Locks last only while the sequencer hears from the client.
-bool Router::may_rest(VolumeId volume, bool is_asked) const {
+bool Router::may_rest(VolumeId volume, bool is_asked, Clock::duration idle) const {
   const auto are_too_many = [this] {
     return links_.size() > kMostConnectedLinks && sum(&Link::is_connected) > kMostConnectedLinks;
   };
   return volume != options_.volume && volume != VolumeId::root && (is_asked || are_too_many()) &&
-         !batches_.has_work_in(volume) && options_.may_rest(volume, is_asked);
+         !batches_.has_work_in(volume) && options_.may_rest(volume, is_asked, idle);
 }
 
 // All the configured ones may have been replaced since this client started, or be down.

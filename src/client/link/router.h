@@ -113,7 +113,7 @@ class Router {
   // This client may reach two groups that cannot reach each other, so that no link has any trouble.
   Status note_unreachable(StreamId stream, std::optional<VolumeId> volume);
   std::vector<std::string> known_servers() const;
-  bool may_rest(VolumeId volume, bool is_asked) const;
+  bool may_rest(VolumeId volume, bool is_asked, Clock::duration idle) const;
   void follow_promotion(const Promotion& promotion);
 
   asio::io_context& io_;

@@ -7,7 +7,8 @@ namespace ahead::server {
 using namespace std::chrono_literals;
 
 void ConnectionHandler::note_use(const ToServer& message) {
-  if (std::holds_alternative<Ping>(message)) return;
+  // A client renews its leases in every volume for as long as it is busy in any.
+  if (std::holds_alternative<Ping>(message) || std::holds_alternative<KeepLeases>(message)) return;
   batches_ +=
       std::holds_alternative<Batch>(message) || std::holds_alternative<DeduplicatedBatch>(message);
   fetches_ += std::holds_alternative<Request>(message);

@@ -59,9 +59,10 @@ Host::Host(ServerConfig config, std::optional<cluster::ClusterConfig> cluster,
 Status Host::run(std::stop_token stop) {
   AHEAD_TRY(open());
   // Holding the port shows that no other process is this server.
-  Reception reception(premises_, {.control = std::bind_front(&Host::control, this),
-                                  .is_served = std::bind_front(&Host::is_served, this),
-                                  .wake = std::bind_front(&Host::wake, this)});
+  Reception reception(premises_,
+                      {.control = std::bind_front(&Host::control, this),
+                       .is_served = std::bind_front(&Host::is_served, this),
+                       .wake = std::bind_front(&Host::wake, this, Sleep::Asker::client)});
   AHEAD_TRY(reception.open());
   const auto base = std::make_shared<Resident>(premises_, VolumeEntry{}, Role::base);
   {

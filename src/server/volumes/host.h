@@ -74,7 +74,7 @@ class Host final : private Directory {
   void fail(Error why);
 
   // These are in host_sleep.cc.
-  void wake(VolumeId volume);
+  void wake(Sleep::Asker asker, VolumeId volume);
   std::string path_of_note(VolumeId volume, uint32_t generation) const;
   bool may_volumes_sleep(const VolumeTable& table);
   std::set<VolumeId> volumes_to_open(const VolumeTable& table);

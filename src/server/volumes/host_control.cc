@@ -140,7 +140,7 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerCa
   if (name.starts_with(cluster::kFeedPrefix)) return feed(name, call);
   if (auto answer = site_.answer(request)) return *std::move(answer);
   if (const auto* ask = std::get_if<cluster::AskVolumes>(&request)) {
-    for (const VolumeId volume : ask->to_wake) wake(volume);
+    for (const VolumeId volume : ask->to_wake) wake(Sleep::Asker::server, volume);
     return encode(hosted());
   }
   if (std::holds_alternative<cluster::AskSlumbers>(request)) return encode(sleep_.answer({}));
@@ -161,7 +161,7 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerCa
   const auto found = present.find(name);
   if (uint32_t id = 0;
       std::sscanf(name.c_str(), "volume-%u", &id) == 1 && (!ask || ask->child != Ino::none))
-    wake(VolumeId{id});
+    wake(Sleep::Asker::server, VolumeId{id});
   if (found == present.end()) return Error{EAGAIN, "it does not hold " + name};
   // Its next group would know of no doubt.
   if (std::holds_alternative<cluster::FreezeVolume>(request) &&

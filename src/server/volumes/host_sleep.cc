@@ -36,8 +36,8 @@ std::string Host::path_of_note(VolumeId volume, uint32_t generation) const {
   return concat(folder_, "/", name_of(volume, generation), "/", kSleepNoteFile);
 }
 
-void Host::wake(VolumeId volume) {
-  if (!sleep_.ask_for(volume, Clock::now())) return;
+void Host::wake(Sleep::Asker asker, VolumeId volume) {
+  if (!sleep_.ask_for(volume, Clock::now(), asker)) return;
   const std::lock_guard lock(mutex_);
   has_news_of_sleep_ = true;
   changed_.notify_all();

@@ -22,14 +22,24 @@ const Slumber* find_in(const std::vector<Slumber>& list, VolumeId id, uint32_t g
 
 }  // namespace
 
-bool Sleep::ask_for(VolumeId id, Clock::time_point now) {
+bool Sleep::ask_for(VolumeId id, Clock::time_point now, Asker asker) {
+  constexpr size_t kMostForServers = 4;  // times `awake_volumes`
   const std::lock_guard lock(mutex_);
   const auto found = volumes_.find(id);
   if (found == volumes_.end()) return false;
   Volume& volume = found->second;
   volume.asked_at = now;
   volume.is_ready = false;
-  return volume.stage != Stage::open && !std::exchange(volume.is_wanted, true);
+  if (volume.stage == Stage::open || volume.is_wanted) return false;
+  const auto is_for_server = [](const Volume& one) {
+    return one.is_wanted ||
+           (one.stage == Stage::open && one.signs.last_used == Clock::time_point());
+  };
+  if (asker == Asker::server &&
+      size_t(std::ranges::count_if(volumes_ | std::views::values, is_for_server)) >=
+          kMostForServers * std::max<size_t>(settings_.awake_volumes, 8))
+    return false;
+  return volume.is_wanted = true;
 }
 
 bool Sleep::knows(const Facts& volume) const {
@@ -69,7 +79,7 @@ std::set<VolumeId> Sleep::plan(const std::vector<Facts>& volumes, FoundingId fou
     const bool has_errand =
         !volume.note || volume.is_behind || facts.is_doubted || has_come(volume.note->due_at);
     const size_t share = std::max<size_t>(settings_.awake_volumes / 4, 1);
-    if (volume.is_wanted || facts.must_stay_awake) {
+    if (facts.must_stay_awake || (volume.is_wanted && may_open_another(open.size(), now))) {
       volume.purpose = Purpose::use;
     } else if (has_errand && (open.size() < settings_.awake_volumes || errands < share)) {
       volume.purpose = Purpose::errand, errands++;
@@ -86,6 +96,16 @@ std::set<VolumeId> Sleep::plan(const std::vector<Facts>& volumes, FoundingId fou
   }
   open_ = open.size();
   return open;
+}
+
+// A client that starts with a thousand volumes in its cache asks for them all at once. At this pace
+// the first are asleep again before the last are open.
+bool Sleep::may_open_another(size_t open, Clock::time_point now) {
+  if (open < 2 * settings_.awake_volumes) return true;
+  if (next_in_crowd_ > now) return false;
+  next_in_crowd_ =
+      std::max(next_in_crowd_, now - 200ms) + Clock::duration(kMoment) / settings_.awake_volumes;
+  return true;
 }
 
 Sleep::Slept Sleep::slept(VolumeId id) const {

@@ -60,8 +60,11 @@ class Sleep {
 
   explicit Sleep(Settings settings) : settings_(settings) {}
 
-  // For any thread that has work for the volume. Returns whether that is news.
-  bool ask_for(VolumeId id, Clock::time_point now);
+  // For any thread that has work for the volume. Returns whether that is news. A server that asks
+  // for thousands at once, as for a chmod above them, gets only so many: each would stay open for
+  // it.
+  enum class Asker : uint8_t { client, server };
+  bool ask_for(VolumeId id, Clock::time_point now, Asker asker = Asker::client);
 
   // These are for the thread that opens and closes volumes. It gives each of its group's volumes to
   // add() once, with the note that its disk has.
@@ -114,12 +117,14 @@ class Sleep {
 
   // These need `mutex_`.
   std::vector<cluster::Slumber> sleepers() const;
+  bool may_open_another(size_t open, Clock::time_point now);
   bool is_crowded() const { return open_ >= settings_.awake_volumes; }
 
   const Settings settings_;
   mutable std::mutex mutex_;
   std::map<VolumeId, Volume> volumes_;
   size_t open_ = 0;
+  Clock::time_point next_in_crowd_;
 };
 
 }  // namespace ahead::server::volumes

@@ -230,8 +230,9 @@ Status status(const Arguments& arguments) {
     }
     std::cout << '\n';
   }
-  const auto measured = VolumeSurvey::take(arguments, true);
+  auto measured = VolumeSurvey::take(arguments, true);
   AHEAD_TRY(measured);
+  measured->excuse_waking(*volumes);
   measured->print();
   AHEAD_TRY(outcome);
   AHEAD_TRY(measured->check_served());

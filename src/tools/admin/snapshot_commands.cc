@@ -194,7 +194,7 @@ void print_json(const SnapshotReport& report) {
          {"expires", one.expires ? json(format_moment(one.expires)) : json()},
          {"locked_until", one.is_locked() ? json(format_moment(one.locked_until)) : json()},
          {"frees_bytes", index < report.frees.size() ? json(report.frees[index]) : json()},
-         {"cut", one.token ? json(concat(one.token)) : json()},
+         {"cut", one.token ? json(concat(cut_of(one))) : json()},
          {"schedule", one.schedule.empty() ? json() : json(one.schedule)}});
   }
   for (const SnapshotSchedule& one : report.schedules) {

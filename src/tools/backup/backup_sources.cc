@@ -214,9 +214,9 @@ Result<BackupSources> choose_sources(const Arguments& arguments, const VolumeTab
     AHEAD_TRY(take_own_snapshots(arguments, table, sources));
   const uint64_t common = token_in_common(sources.all);
   for (BackupSource& source : sources.all) AHEAD_TRY(source.choose(common));
-  const uint64_t first = sources.all.front().snapshot().token;
+  const uint64_t first = cut_of(sources.all.front().snapshot());
   const auto is_apart = [&](const BackupSource& one) {
-    return first == 0 || one.snapshot().token != first;
+    return first == 0 || cut_of(one.snapshot()) != first;
   };
   if (sources.all.size() > 1 && std::ranges::any_of(sources.all, is_apart)) {
     std::cerr << "The volumes are not all of one moment, so one may be ahead of another. They are "

@@ -17,6 +17,11 @@ Result<Cut> take_snapshots_at_cut(const Arguments& arguments, const VolumeTable&
 inline bool is_passing(int error) {
   return error == EHOSTDOWN || error == EBUSY || error == EAGAIN;
 }
+// The same for all the snapshots that one such call, or one cut of the schedules, has taken.
+inline uint64_t cut_of(const VolumeSnapshot& snapshot) {
+  return snapshot.token >> SnapshotsAtCut::kAttemptBits;
+}
+
 std::string why_not_in_cut(int error);
 
 }  // namespace ahead::tools

@@ -43,6 +43,20 @@ Statuses ask_for_statuses(Caller& caller, const std::vector<std::string>& server
   return statuses;
 }
 
+// Each has some 70 threads, and Linux allows a machine 32,768 by default.
+constexpr size_t kMostAwakeForStandby = 256;
+
+// On any one group, for a standby's sake.
+size_t most_kept_awake(const VolumeTable& table) {
+  std::map<GroupId, size_t> counts;
+  size_t most = 0;
+  for (const VolumeEntry& volume : table.volumes) {
+    if (table.has_standby() && !volume.is_vacant())
+      most = std::max(most, ++counts[volume.moving_to ?: volume.group]);
+  }
+  return most;
+}
+
 bool is_listed(const VolumeEntry& entry) {
   return !entry.is_vacant() && (!entry.is_deleted() || entry.is_half_deleted());
 }
@@ -193,8 +207,17 @@ Result<VolumeTable> change_volume_table(const Arguments& arguments, client::Dire
     AHEAD_TRY(table);
     if (table->version == 0) list_first_group(arguments, table->groups.front());
     const std::string before = encode(*table);
+    const size_t were_awake = most_kept_awake(*table);
     AHEAD_TRY(change(*table));
     if (encode(*table) == before) return table;
+    if (const size_t awake = most_kept_awake(*table);
+        awake > std::max(kMostAwakeForStandby, were_awake)) {
+      return Error{
+          ENOSPC,
+          concat(
+              "a standby keeps every volume open, deleted ones too, so a group may then have only ",
+              kMostAwakeForStandby, " of them: add a group")};
+    }
     table->version++;
     const auto written = root.ask(ManageVolumes{WriteVolumeTable{*table}});
     if (written) return table;
@@ -489,6 +512,18 @@ Result<VolumeSurvey> VolumeSurvey::take(const Arguments& arguments, bool measure
     survey.rows.push_back(row_for(survey.table, entry, answering, before, after, took.count()));
   }
   return survey;
+}
+
+void VolumeSurvey::excuse_waking(const VolumeSurvey& earlier) {
+  if (std::ranges::none_of(rows, [](const Row& row) { return row.status.is_asleep; })) return;
+  for (size_t id = 0; id < std::min(rows.size(), earlier.rows.size()); id++) {
+    const Row& before = earlier.rows[id];
+    if (!rows[id].state.starts_with("down") ||
+        (before.sequencer.empty() && !before.status.is_asleep))
+      continue;
+    rows[id].state = "waking or falling asleep";
+    rows[id].status.is_asleep = true;
+  }
 }
 
 Status VolumeSurvey::check_served() const {

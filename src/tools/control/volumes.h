@@ -97,6 +97,9 @@ struct VolumeSurvey {
 
   // With `measures_load` it takes half a second.
   static Result<VolumeSurvey> take(const Arguments& arguments, bool measures_load);
+  // Among many that sleep, some volume is always electing its sequencer or being closed. That is no
+  // trouble unless it was so in the earlier survey too.
+  void excuse_waking(const VolumeSurvey& earlier);
   // Fails unless users can use every volume.
   Status check_served() const;
   void print() const;

@@ -2,7 +2,6 @@
 
 #include <netinet/tcp.h>
 
-#include <asio/connect.hpp>
 #include <asio/post.hpp>
 
 #include "base/audit_log.h"
@@ -113,22 +112,33 @@ void TlsConnection::close_at(Clock::time_point deadline) {
   });
 }
 
+// Asio would open the socket without close-on-exec. A child that was started meanwhile, such as
+// fusermount3, would then keep the connection open for good.
 void TlsConnection::connect(const std::vector<tcp::endpoint>& endpoints) {
   if (stage_ == Stage::closed) return;
-  auto connected = [self = shared_from_this(), began = Clock::now()](auto error, const auto&) {
-    if (error) return self->fail(to_error(error));
-    if (self->stage_ == Stage::closed) return;
-    // A busy server's kernel still acknowledges a handshake. One that a failing VPN has lost must
-    // not be taken to be waiting for its turn.
-    limit_resending(self->socket_, kHandshakeLostAfter + 3 * (Clock::now() - began));
-    self->start_handshake();
-  };
-  asio::async_connect(socket_, endpoints, std::move(connected));
+  if (endpoints.empty()) return fail({EHOSTUNREACH, "the name has no address"});
+  auto connected =
+      [self = shared_from_this(), began = Clock::now(),
+       others = std::vector(endpoints.begin() + 1, endpoints.end())](std::error_code error) {
+        if (error) return others.empty() ? self->fail(to_error(error)) : self->connect(others);
+        if (self->stage_ == Stage::closed) return;
+        // A busy server's kernel still acknowledges a handshake. One that a failing VPN has lost
+        // must not be taken to be waiting for its turn.
+        limit_resending(self->socket_, kHandshakeLostAfter + 3 * (Clock::now() - began));
+        self->start_handshake();
+      };
+  const tcp protocol = endpoints.front().protocol();
+  std::error_code error;
+  socket_.close(error);
+  const int fd = ::socket(protocol.family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (fd < 0) error.assign(errno, asio::error::get_system_category());
+  if (fd >= 0 && socket_.assign(protocol, fd, error)) ::close(fd);
+  if (error) return void(asio::post(io_, std::bind_front(std::move(connected), error)));
+  socket_.async_connect(endpoints.front(), std::move(connected));
 }
 
 void TlsConnection::start_handshake() {
   const int fd = socket_.native_handle(), on = 1;
-  ::fcntl(fd, F_SETFD, FD_CLOEXEC);
   ::setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   ::setsockopt(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentSocketBytes, sizeof kUnsentSocketBytes);
   ::setsockopt(fd, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
