@@ -86,10 +86,11 @@ void Receipts::note(const Batch& batch, SiteNumber site, VolumeId volume, uint64
   }
   if (record.changes.empty()) return;
   take(record);
-  if (!file_ || bytes_ > 2 * saved_bytes_ + kMiB) return save();
   const std::string bytes = record.framed();
   bytes_ += bytes.size();
-  if (!write_all(file_.get(), bytes)) save();
+  // Without a file, as on a full disk, trying for each batch would cost all the receipts each time.
+  if (bytes_ > 2 * saved_bytes_ + (file_ ? kMiB : 0)) return save();
+  if (file_ && !write_all(file_.get(), bytes)) save();
 }
 
 void Receipts::take(const Record& record) {
