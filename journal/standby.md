@@ -95,7 +95,19 @@ so a request now counts bytes from a point, and its parts may begin or end withi
 That one rule covers the cut, the order between volumes, and a client that builds on a lost write. The usual recorder's checker was not extended, since each of its checks assumes that nothing saved is ever lost.
 
 It found one fault, five times in 47 promotions. A daemon that had started afresh kept its old saved cache for as long as it was busy. If it was killed then, its successor heard of the same loss, and ended jobs that had lost nothing.
-The cache is now saved once it has been checked.
+The cache is now saved once it has been checked. Four later runs, with 53 promotions and 124,000 operations, found nothing, and every returning server kept every store.
+
+Each of these was planted, and caught within two minutes. `tests/audit/plant.py` has them.
+
+| Planted | Caught as |
+|---|---|
+| A cut takes the volumes 200 ms apart | P340, 111 times |
+| A change of sites hangs up on users, but lets them in again | P342, 19 lost notes |
+| `ahead sync --standby` does not wait | P343, 43 times |
+| A client keeps no receipts | P344, 60 times |
+| The old site ignores the writ | P345 |
+
+A client that ignores a loss was planted too. Its programs then hung, so it was caught, but says nothing about the check that it was meant for.
 
 It also showed that a lock of a client that starts afresh blocks others for a whole `lock_lease`, as after a crash. That is left.
 

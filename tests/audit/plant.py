@@ -178,9 +178,11 @@ BUGS = {
     "sync-does-not-wait": Bug([
         ("tools/admin/client_commands.cc", "own->at_standby >= wanted.seen;", "own->at_standby;")],
         ("p343",), "history --sites cut_and_kill"),
-    "client-ignores-a-loss": Bug([
-        ("client/link/router.cc", "has_lost_with_site_ |= !is_next || !promotion.has(volume, point.position);", "std::ignore = is_next && point.position;"),
-        ("client/link/link.cc", "if (welcome.has_gone_back && welcomes_ > 0) {", "if (false) {")],
+    "old-site-ignores-the-writ": Bug([
+        ("server/volumes/main_site.cc", "if (*site <= table->site()) return {};", "if (*site > 0) return {};")],
+        ("p345",), "history --sites change"),
+    "no-receipts": Bug([
+        ("client/daemon/receipts.cc", "if (saved_at <= at_standby) return;", "if (saved_at > 0) return;")],
         ("p344",), "history --sites cut_and_kill"),
 }
 BUGS["copied-output-released-early"] = Bug(BUGS["output-released-early"].edits, ("p150",), "history --trials copied --faults")

@@ -4,8 +4,9 @@ import json
 import subprocess
 import threading
 import urllib.request
+from pathlib import Path
 
-from .. import ahead, eventually
+from .. import ahead, eventually, local
 from ..lab import BIN
 
 # Line i of b/log is written only after line i of a/log, and shown only after both.
@@ -15,7 +16,32 @@ WRITER = "for ((i = 1; ; i++)); do [ -e {stop} ] && break; echo $i >>a/log; echo
 def standby(lab, words, status=0):
     """As in standby(lab, "promote --old-site-is-off")."""
     verb, _, rest = words.partition(" ")
-    return ahead(f"standby {verb} {lab.folder} {rest}", status=status)
+    try:
+        return ahead(f"standby {verb} {lab.folder} {rest}", status=status)
+    except AssertionError:
+        if verb == "promote":
+            print(stacks_of(lab.folder), stacks_of(lab.folder / "standby"))
+        raise
+
+
+def running_servers(site):
+    """The pids of those in that directory, by name."""
+    found = {}
+    for path in site.glob("server-*/pid"):
+        pid, started = path.read_text().split()
+        with contextlib.suppress(OSError):
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            if fields[19] == started and fields[0] != "Z":
+                found[path.parent.name] = pid
+    return found
+
+
+def stacks_of(site):
+    """So that a server which has gone silent shows whether it is dead, stopped or stuck."""
+    servers = running_servers(site)
+    script = "grep State /proc/{0}/status; timeout 60 gdb -nx -batch -p {0} -ex 'thread apply all bt 12' 2>&1"
+    return f"{site} runs {sorted(servers)}\n" + "".join(
+        f"== {name}\n{local(script.format(pid), status=None).output}" for name, pid in servers.items())
 
 
 def on_standby(lab, which, action):

@@ -7,10 +7,10 @@ import time
 
 from harness import Lab, ahead, eventually
 from harness.lab import BIN
-from harness.rigs.standby import standby
+from harness.rigs.standby import running_servers, stacks_of, standby
 
 from ..recorder import guarded
-from ..rig import DEFECT, Failed, Record, now, proc_fields
+from ..rig import DEFECT, Failed, Record, now
 from .load import LANES, ROUND_TRIPS, SNAPSHOTS, Load
 
 SHAPES = (6, 2), (2, 2), (3, 1)  # servers of each site, and groups
@@ -128,14 +128,17 @@ class Sites:
             cure()
         self.load.await_progress(f"after the promotion {kind}")
         if not is_rescue or "old_site_is_back" in entry:
-            eventually(lambda: not self.pids(old))
+            self.await_end_of(old)
         eventually(lambda: not any(self.lab.folder.glob("*/state/losses")))  # Each client has then said what it has lost.
         self.record.add("promotion", **entry, said=done.output, lost=standby(self.lab, "lost").output, time_of_day=time.time())
         self.load.take_image(f"observer-{self.site}")
 
-    def pids(self, site):
-        known = [path.read_text().split() for path in self.folder_of(site).glob("server-*/pid")]
-        return [pid for pid, started in known if (fields := proc_fields(pid)) and fields[19] == started and fields[0] != "Z"]
+    def await_end_of(self, site):
+        end = now() + 60
+        while running := running_servers(self.folder_of(site)):
+            if now() > end:
+                return self.trouble("P345", f"{sorted(running)} of the old site still run, a minute after the promotion")
+            time.sleep(0.05)
 
     def play(self, end, promotions):
         try:
@@ -148,14 +151,8 @@ class Sites:
                 self.promote(self.dice.choice(promotions))
                 self.lab.site(self.standby, "follow")
         except (Failed, AssertionError):
-            self.note_stacks()
+            (self.record.folder / "stacks").write_text(stacks_of(self.lab.folder) + stacks_of(self.lab.folder / "standby"))
             raise
-
-    def note_stacks(self):
-        for site in "main", "standby":
-            for pid in self.pids(site):
-                with open(self.record.folder / f"{site}-{pid}.stacks", "w") as stacks:
-                    subprocess.run(["gdb", "-batch", "-p", pid, "-ex", "thread apply all bt"], stdout=stacks, stderr=stacks)
 
 
 def record(folder, minutes, seed, promotions):
