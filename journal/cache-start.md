@@ -12,4 +12,4 @@ One bit in the segment's number hides a chunk, since readers already pass over a
 A miss comes to the daemon as before, which hashes that chunk instead of fetching it. A background thread hashes the rest, small chunks first, since those are the most numerous misses.
 
 With 1,000 MiB cached, a start took 0.15 s, and 1.46 s with the last release (`bench/main.py --size 10 cache-start`, medians of three, on a busy machine).
-That is 0.15 of one hashing, where the bar is 0.1 with ten times as much cached, which we have not run. A start still takes time for each entry of the index.
+That is 0.15 of one hashing. With 3,000 MiB it took 0.12 s, which is 0.04, and the bar is 0.1 with 10 GiB, which we have not run. A start still takes time for each entry of the index.

@@ -20,7 +20,7 @@ One rule: a miss that costs a round trip may spend what the link carries in a ro
 |---|---|
 | The names below the directory above a used `bin`, and the nearest files there with a suffix that has been missed, smallest first | [`Toolchains`](../src/client/fetch/toolchains.h) |
 | More of a program's or library's start, with its index | `DemandFetcher::advance_content` |
-| The blocks around a miss in a file of up to 32 such amounts. A file that is no part of a tool earns that only from its fourth miss on | `ReadAhead::stalled` |
+| The blocks around a miss in a program or a toolchain's file, of up to 32 such amounts | `ReadAhead::fetch_around` |
 
 The kinds do not overlap, but the three were not timed apart.
 
@@ -41,6 +41,8 @@ On the plain mount, in one run each, Python went from 5.0 to 2.1 s, `javac` from
 ## Wrong guesses
 
 - The gauge first kept the latest 16 samples. Small fetches, whose time is mostly the server's, pushed out the good ones, and it showed a quarter of the link. Now only a long transfer can lower it.
+- At first any file earned the blocks around its misses, from the fourth on. We took that out unmeasured, since a database must not cost an office's link megabytes for each row.
+  We had blamed it for random reads of 4 KiB that fetched 2.5 MB each, from 256 MiB through a cache of 64. But they did so before, probably because so many land near an earlier one and pass for reading in order. In a file of 1 GiB each fetches 66 KiB.
 - We thought of reading `DT_NEEDED`. That lies behind the code, so the daemon would learn it when the loader does.
 
 ## What is left

@@ -42,6 +42,9 @@ Without `FUSE_AUTO_INVAL_DATA` no read would ask, but that goes for the whole mo
 So nothing is lent, and a warm `read` costs a request again, as in 989d9ddd. The older half of kept2 is cured apart: the GETATTR of an open file is confirmed unless the daemon sees that the call is by descriptor.
 Where it may not look at the caller and has no lease, an `fstat` therefore takes a round trip.
 
+Without them, the benchmark below gave 19.5 µs for a `read`, which is 52 times passthrough, 127 µs for a `stat` (1.2 times) and 116 µs for an `open` (0.7 times), at a load of 110.
+The floor of a `read` is its one request. In a profile of both, a quarter of the daemon's time went on sleeping and waking, and about a tenth on reading its callers' system calls.
+
 ## Figures, with the loans
 
 `bench/main.py --servers 1 mount-calls`, at 60 ms: medians of three turns with the last release, and then with this one. They are from four cores of a machine whose load was about 250. No quiet machine has been measured.

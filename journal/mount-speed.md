@@ -88,3 +88,19 @@ for again after 30 ms; if that holds up a second writer, it waits its second.
 
 `./dev bench plain-mount`, three times three runs, alternating: 8.10, 8.20 and 8.33 times local before, and **5.38, 5.40
 and 5.36** after.
+
+## The daemon's time for a GB written
+
+It was 6 to 8 s, and is now 4.2 to 4.4 on a busy machine, where the bar is 3. A profile of 512 MiB of random bytes is flat.
+
+| Share | Step |
+|---|---|
+| 19% | SHA-256 of each block |
+| 18% | The spool: its checksum, and making, writing and removing its files |
+| 15% | TLS and the socket |
+| 8% | The cache |
+| 7% | zstd, which finds nothing to save |
+| 5% | Reading `/dev/fuse` |
+| 22% | Copies and their page faults: into the queue, the batch, its message, the frame and the cache's blocks |
+
+All but the last row come to about 3 s. So the bar needs a write to stay in one buffer from `/dev/fuse` to the socket. We only reserved room for the batch and its message, which gained nothing that we could measure.

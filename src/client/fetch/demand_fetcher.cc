@@ -251,7 +251,7 @@ std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>&
     }
     order.lane = asked - want.offset <= kUrgentBytes ? Lane::urgent : Lane::bulk;
     ask(waiter, std::move(order), false);
-    if (missing->height == 0) read_ahead_.stalled(content, want.offset, is_tool);
+    if (is_tool && missing->height == 0) read_ahead_.fetch_around(content, want.offset);
   }
   read_ahead_.missed(content, want.offset, asked, want.offset + want.length);
   return std::nullopt;

@@ -79,18 +79,11 @@ void ReadAhead::missed(const Content& content, uint64_t offset, uint64_t asked, 
   pump(run);
 }
 
-// A program's pages are read all over, and so is a JVM's archive of classes. A database may well be
-// too, so any other file earns the same only by and by.
-void ReadAhead::stalled(const Content& content, uint64_t offset, bool is_tool) {
-  constexpr uint64_t kMissesInAFile = 32, kFreeStalls = 3, kStallsToFullWorth = 8;
+void ReadAhead::fetch_around(const Content& content, uint64_t offset) {
+  constexpr uint64_t kMissesInAFile = 32;
   const uint64_t worth = fetcher_.worth_of_a_miss();
   if (content.size > kMissesInAFile * worth || fetcher_.is_shared()) return;
-  stalls_.push_front(content.root);
-  if (stalls_.size() > kMaxRuns) stalls_.pop_back();
-  const auto stalls = static_cast<uint64_t>(std::ranges::count(stalls_, content.root));
-  const uint64_t earned = std::min(stalls - std::min(stalls, kFreeStalls), kStallsToFullWorth);
-  const uint64_t allowed =
-      std::min(is_tool ? worth : worth * earned / kStallsToFullWorth, share_of_cache() / 2);
+  const uint64_t allowed = std::min(worth, share_of_cache() / 2);
   const uint64_t piece = std::clamp(allowed / 4 / kBlockBytes * kBlockBytes, kBlockBytes, kMiB);
   uint64_t asked = 0;
   const auto fetch_piece = [&](uint64_t start) {

@@ -28,8 +28,8 @@ class ReadAhead {
 
   // A reader waits for the bytes from `offset` to `end`. Those before `asked` have been asked for.
   void missed(const Content& content, uint64_t offset, uint64_t asked, uint64_t end);
-  // The bytes at `offset` had to be asked for. If that keeps happening, fetches those around them.
-  void stalled(const Content& content, uint64_t offset, bool is_tool);
+  // For a miss in a file that is read all over, as a program is, or a JVM's archive of classes.
+  void fetch_around(const Content& content, uint64_t offset);
   // Whether the file has been read at many places and at few of them in order, as a database's is,
   // and `offset` is yet another.
   bool is_another_jump(const Content& content, uint64_t offset) const;
@@ -61,7 +61,6 @@ class ReadAhead {
   Fetcher& fetcher_;
   int readers_ = 0;
   std::deque<std::shared_ptr<Run>> runs_;  // the latest first
-  std::deque<Hash> stalls_;                // likewise, by the files' roots
 };
 
 }  // namespace ahead::client
