@@ -11,6 +11,7 @@ namespace ahead::run {
 namespace {
 
 // Processes that guess, make effects and see each other's, and take checkpoints when told to.
+// MappedJob holds the job's lock throughout.
 class History {
  public:
   explicit History(size_t count) : heard_of_(count) {
@@ -18,7 +19,7 @@ class History {
     while (processes_.size() < count) processes_.push_back(&job().heap.make<Process>());
   }
 
-  void guess(size_t who) {
+  void guess(size_t who) NO_LOCK_ANALYSIS {
     if (!processes_[who]->may_guess()) take_checkpoint(who);
     const Position at = job().journal.tick();
     processes_[who]->depend_through(at);
@@ -27,14 +28,14 @@ class History {
   }
 
   // Returns its number.
-  size_t make_effect(size_t who) {
+  size_t make_effect(size_t who) NO_LOCK_ANALYSIS {
     Record& record = job().journal.append<Remark>(processes_[who]);
     processes_[who]->note_effect(record);
     effects_.emplace_back(who, WriterStamp{}).second.affect(record);
     return effects_.size() - 1;
   }
 
-  void see(size_t who, size_t effect) {
+  void see(size_t who, size_t effect) NO_LOCK_ANALYSIS {
     auto& [maker, stamp] = effects_[effect];
     while (!stamp.observe(*processes_[who])) take_checkpoint(who);
     sightings_.push_back({who, effect, job().journal.tick()});
@@ -81,7 +82,7 @@ class History {
     Position at;
   };
 
-  void take_checkpoint(size_t who) {
+  void take_checkpoint(size_t who) NO_LOCK_ANALYSIS {
     processes_[who]->add_checkpoint(Checkpoint::Form::clone, 0).pid = 1;
   }
 
