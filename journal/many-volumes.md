@@ -42,6 +42,8 @@ The first two were weighed on paper. `bench/many_volumes.py` made 1,000 empty vo
 
 Two or three volumes were awake in the second column, for the sweeps that they had put off while they were made. The script waited for none to be awake, so its later steps were run by hand. It now allows for one.
 
+A backup of 80 sleeping volumes on one server took 71 s, since it visits each several times, one after another.
+
 The times of a sleeping volume needed care. `--keep-for` counted only a sequencer's running time, so a snapshot would never have expired. The first sequencer after a sleep is now credited with that, if the log has not moved.
 
 ## What went wrong

@@ -29,4 +29,6 @@ A table that merely moves the volume to a new generation would have had the serv
 | Have the sequencer copy rows back, in slices | A second implementation of quotas, recalls, the change stream and the index of differences. It would not be atomic either |
 | **Ordinary mutations, from the difference of two snapshots** | Chosen. It is not atomic, and a changed file gets a new inode |
 
+A tree of 30,000 small files, of which 23,000 had been changed or removed, was rolled back in 2.2 s on three servers on a busy machine.
+
 Comparing with the live tree would have been simpler. But a write that is saved during the rollback would then be destroyed, and be in no snapshot. So it compares with a snapshot, and guesses that each file which it replaces is still as that shows it.

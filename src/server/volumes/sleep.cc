@@ -121,6 +121,8 @@ void Sleep::observe(VolumeId id, const Signs& signs, const std::function<bool()>
   Volume& volume = volumes_.at(id);
   if (volume.stage != Stage::open) return;
   volume.signs = signs;
+  // From here on its store speaks for itself, which may have turned out to be damaged.
+  if (now - volume.since > 3 * kMoment) volume.is_compared = false;
   const bool was_used = signs.last_used != Clock::time_point();
   if (was_used) volume.purpose = Purpose::use;
   // After a restart nobody knows when it was last used.

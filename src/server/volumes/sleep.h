@@ -81,7 +81,7 @@ class Sleep {
   std::optional<bool> is_dozing(VolumeId id) const;
   // Once it has been closed. Without a note it is opened again.
   void fall_asleep(VolumeId id, std::optional<SleepNote> note, Clock::time_point now);
-  // Whether its disk is known to hold the whole volume, or did when it was woken.
+  // Whether its disk is known to hold the whole volume, or did a moment ago when it was woken.
   bool is_current(VolumeId id) const;
 
   // These are for the thread that talks to the peers.

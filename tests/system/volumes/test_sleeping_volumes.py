@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from harness import BIN, PYTHON, Job, ahead, eventually
 from harness.rigs.cluster import await_spare
+from harness.rigs.lost_disks import found_again
 
 DROWSY = ["sleep_after = '1s'", "orphan_grace = '1s'", "sweep_every = '1s'"]
 # Leases would keep each volume awake for 15 s more.
@@ -93,6 +94,17 @@ def test_a_server_is_no_spare_until_it_has_what_was_written_before_a_volume_slep
         lab.server(number, "wipe"), lab.server(number, "start")
         await_spare(lab.folder, 1)
     assert lab.client("bob").plain("cksum chip/large; cat chip/file").output == written + "old\n"
+
+
+def test_a_group_that_is_founded_again_on_one_disk_has_its_sleeping_volumes(lab):
+    lab.volume("create", "chip")
+    lab.client("ann").plain("echo saved >chip/file")
+    eventually(lambda: is_asleep(lab, 1))
+    lab.server("1,2", "wipe"), lab.server(3, "kill")
+    found_again(lab)
+    await_spare(lab.folder, 1)
+    lab.server(3, "kill")
+    assert lab.client("bob").plain("cat chip/file").output == "saved\n"
 
 
 def test_a_sleeping_volume_takes_and_expires_its_snapshots(lab):

@@ -37,6 +37,16 @@ TEST_F(SleepTest, ANoteCountsOnlyOnceAMajorityHasNoMore) {
   EXPECT_EQ(plan().size(), 1);
 }
 
+TEST_F(SleepTest, ANoteDoesNotCoverForAStoreThatFailsToOpen) {
+  add(1, note);
+  sleep.hear({}, true, now);
+  sleep.ask_for(kOne, now);
+  plan();
+  EXPECT_TRUE(sleep.is_current(kOne));
+  sleep.observe(kOne, {}, {}, now + 1min);
+  EXPECT_FALSE(sleep.is_current(kOne));
+}
+
 TEST_F(SleepTest, ANoteOfAnotherFoundingCountsForNothing) {
   add(1, note);
   sleep.hear({}, true, now);
