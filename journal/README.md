@@ -139,6 +139,7 @@ three entries below are the place to start.
 | [cluster-failover](cluster-failover.md) | Who becomes the sequencer, and how long do clients wait? |
 | [removed-members](removed-members.md) | Why did a removed server join again, and what becomes of a crash of its etcd member? |
 | [crowds](crowds.md) | Why did 10,000 clients not get in, and what did a failover at the peak wait for? |
+| [failover-at-peak](failover-at-peak.md) | Where does a failover's time go, and why did its backlog not drain? |
 | [hung-disks](hung-disks.md) | How is a hung disk told from a slow one, and what else delayed a failover? |
 | [thread-shortages](thread-shortages.md) | What does a server do when it cannot start a thread? |
 | [dependency-defects](dependency-defects.md) | What did etcd, RocksDB and OpenSSL leave to us that we had missed? |
@@ -180,6 +181,8 @@ three entries below are the place to start.
 | [one-mount-for-all](one-mount-for-all.md) | Why has a shared host neither a mount for each user nor the kernel's permission checks? |
 | [packs](packs.md) | How is content written once, what did that gain, and what limits a large write now? |
 | [packs-read-again](packs-read-again.md) | What did a second reading of packs find, and what made long reads, small caches and copies of a store faster? |
+| [filling-a-server](filling-a-server.md) | How does an empty server copy from peers whose packs differ, and resume? |
+| [room-after-removals](room-after-removals.md) | How does a server know that a sweep pays, when nothing has been written? |
 | [power-cuts](power-cuts.md) | Do packs keep every saved byte when separate machines really lose power? |
 | [cheaper-reads](cheaper-reads.md) | Why did serving a block take 25 look-ups, and why is a small cache slower than an empty one? |
 | [lossy-links](lossy-links.md) | What does packet loss cost a build, and a verdict? |
