@@ -58,6 +58,9 @@ Making the connection was not enough. Python's `settimeout` before the connect, 
 |---|---|---|---|
 | A package of 40 files under `fakeroot-tcp`, where each command connects once | About half of 21 s | 0.7 s | 0.14 s |
 
-**Our wrong guess** was that the order between the two queues needed no care. A client with a timeout goes to the kernel's queue, and if the listener then turned real, older connections were put behind it. Such a client now waits for the job's queue to empty. An outsider's connection can still overtake in that way.
+**Our wrong guess** was that the order between the two queues needed no care. A client with a timeout goes to the kernel's queue, and if the listener then turned real, older connections were put behind it. Such a client now waits for the job's queue to empty.
+
+An outsider's connection could still overtake in that way. Nothing can put a connection in front of another in the kernel's queue, so the supervisor now keeps the job's far ends, and the next accepts fetch those first. The outsider keeps the listener readable meanwhile. A listener that is passed on in that state ends the job (listener2).
+If the queue is empty, a socket filter keeps outsiders out while the job's connections move. That filter showed another mistake: `bind` refuses a port that other connections share, so a moved connection could get a new one. `IP_LOCAL_PORT_RANGE` now chooses it, and before Linux 6.3 the socket is bound before its first connect.
 
 The connections of a listener that has turned real are the kernel's, bytes and all. Before, their bytes stayed in the job.

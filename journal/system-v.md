@@ -25,7 +25,7 @@ At first the sender depended on its receiver, so that an undone take undid the s
 | The supervisor puts a message whose take was undone into the kernel's queue | Not built. The sender's later changes to the share can be saved first, so an outsider could see those and miss the message |
 | The sender waits for the take to be confirmed, unless the receiver has no doubts of its own, or has last heard from this sender | Chosen. A lock's holder leaves its offer standing instead, and the reply settles it. It also saves a checkpoint for each message |
 
-The job's own `msgctl` and `semctl` show the pids and times of such steps. Nothing can set those in the kernel, so an outsider's do not: that is the known issue ipc1.
+The job's own `msgctl` and `semctl` show the pids and times of such steps. Nothing can set those in the kernel, so an outsider's do not: that is the known issue [ipc1](cannot-fix/ipc1.md).
 
 A receiver cannot sleep in the kernel, where it would take an outsider's message under a guess and no offer could wake it. So it looks every 5 ms, until the first outsider's message sends it back to the kernel for good.
 

@@ -33,6 +33,9 @@ struct Socket {
   // none has for the kernel's socket while that is the job's own.
   static constexpr uint64_t kIsConnecting = 8;
 
+  // IP_LOCAL_PORT_RANGE, which Linux has since 6.3.
+  static constexpr int kLocalPortRange = 51;
+
   struct Option {
     int level, name;
   };

@@ -21,6 +21,9 @@ struct TcpSocket {
 
   // Of a listener: the port of a connection in the kernel's queue that the job has taken back.
   uint16_t abandoned_port = 0;
+  // Of one that has turned real: see supervisor/output/queued_connections.h.
+  uint32_t connections_in_front = 0;
+  bool is_shut_down = false;
 };
 
 }  // namespace ahead::run

@@ -186,14 +186,38 @@ for end in ends: end.setblocking(False), print(end.connect_ex(small.getsockname(
     assert lab.client("client", "5ms").run(script, timeout=60).output == local(script, lab.scratch).output
 
 
-@pytest.mark.known_bug("listener1")
-def test_an_outsider_stays_behind_the_jobs_connection_when_their_listener_turns_real(lab):
-    job = lab.client("client", "5ms").start(python("""near.send(b"first"), print(listener.getsockname()[1], flush=True), input()
-listener.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8)), print(listener.accept()[0].recv(9))"""),
-                                            stdin=subprocess.PIPE)
-    with socket.create_connection(("127.0.0.1", int(job.read_line()))) as second:
-        second.send(b"second"), job.tell()
-        assert job.finish().output.endswith("b'first'\n")
+def with_an_outsider_behind(lab, rest):
+    """Runs `rest` once the queue has two connections of the job's, and then an outsider's. Returns the output."""
+    job = lab.client("client", "5ms").start(python(f"""(next := socket.create_connection(listener.getsockname())).send(b"second")
+near.send(b"first"), print(listener.getsockname()[1], flush=True), input()
+{rest}"""), stdin=subprocess.PIPE)
+    with socket.create_connection(("127.0.0.1", int(job.read_line()))) as third:
+        third.send(b"third"), job.tell()
+        return job.finish(None).output
+
+
+TURN_REAL = "listener.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8))"
+ACCEPT_ALL = """ends = [select.select([listener], [], []) and listener.accept() for _ in range(3)]
+print(*(end.recv(9).decode() for end, _ in ends), ends[0][1] == near.getsockname(), select.select([listener], [], [], 0)[0])
+ends[0][0].send(b"reply"), ends.clear(), print(near.recv(9), near.recv(9))"""
+
+
+@pytest.mark.parametrize("trigger", [TURN_REAL, TURN_REAL.replace("listener", "near"), TURN_REAL + "; next.close()"],
+                         ids=["the listener's option", "a connection's option", "and a close"])
+def test_a_listener_that_turns_real_keeps_the_jobs_connections_before_an_outsiders(lab, trigger):
+    assert with_an_outsider_behind(lab, f"{trigger}\n{ACCEPT_ALL}") == "first second third True []\nb'reply' b''\n"
+
+
+@pytest.mark.parametrize("ending", ["close()", "shutdown(socket.SHUT_RDWR)"])
+def test_such_connections_are_reset_when_their_listener_ends(lab, ending):
+    assert with_an_outsider_behind(lab, f"{TURN_REAL}, listener.{ending}, print(attempt(near.recv, 9))") == "104\n"
+
+
+@pytest.mark.known_bug("listener2")
+def test_a_listener_with_such_a_queue_can_be_passed_on(lab):
+    passing = """one, other = socket.socketpair(); socket.send_fds(one, [b"!"], [listener.fileno()])
+listener = socket.socket(fileno=socket.recv_fds(other, 1, 1)[1][0])"""
+    assert with_an_outsider_behind(lab, f"{passing}\n{ACCEPT_ALL}").startswith("first second third")
 
 
 OLD_EPOLL = """import ctypes; waiting = select.epoll.fromfd(ctypes.CDLL(None).epoll_create(9))

@@ -7,6 +7,7 @@
 #include "run/runtime/syscalls/inherited_calls.h"
 #include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/own_connections.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/inherited.h"
@@ -154,7 +155,10 @@ long hand_over_descriptor(int fd, Recipient recipient) {
   limit_socket(fd, TcpSocket::Freedom::none);
   AHEAD_PASS(await_true_input(fd));
   AHEAD_PASS(stop_relaying_if_handed_over(fd));
-  if (descriptor(fd).kind == Kind::pipe) return make_pipe_real(fd);
+  const bool was_channel = descriptor(fd).kind == Kind::pipe;
+  if (was_channel) AHEAD_PASS(make_pipe_real(fd));
+  require_whole_queue_in_kernel(fd);
+  if (was_channel) return 0;
   // A process of this job that receives the file cannot tell that it is on the share. With O_SYNC
   // none of its writes lingers in the mount, where the job would miss it when it reads by name.
   if (is_file(fd)) AHEAD_PASS(hand_over_file(fd, recipient == Recipient::anybody ? O_SYNC : 0));

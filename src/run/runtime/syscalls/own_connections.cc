@@ -146,9 +146,20 @@ bool give_supervisor_copy(long fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   return true;
 }
 
+// A connection keeps its port if it is made again in the kernel's queue. An old kernel can see to
+// that only for a port that no other connection has, as one from bind.
+bool can_keep_port(int fd, const Address& peer) {
+  uint32_t range = 0;
+  socklen_t size = sizeof range;
+  if (sys(SYS_getsockopt, fd, SOL_IP, Socket::kLocalPortRange, &range, &size) == 0) return true;
+  const sockaddr_in6 any{.sin6_family = peer.bytes.sin6_family};
+  return ask_endpoint(SYS_getsockname, fd).port != 0 || sys(SYS_bind, fd, &any, sizeof any) == 0;
+}
+
 // `real` is a copy of the kernel's listener.
 long join_queue(int fd, const Address& address, Pipe& listener, long real) REQUIRES_JOB_LOCK {
   if (await_events(real, POLLIN, 0) != 0) return kUseMount;
+  if (!can_keep_port(fd, address)) return listener.leave_to_kernel(), kRestart;
   const auto flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL));
   sys(SYS_fcntl, fd, F_SETFL, flags | O_NONBLOCK);
   const OwnedFd far(make_both_ends(fd, address, real));
@@ -217,6 +228,33 @@ long accept_outsider(int listener, int flags, Address& peer) {
   inherit_freedom(listener, static_cast<int>(fd));
   if (process().has_relay) await_relayed_signals();
   return fd;
+}
+
+bool has_connection_in_front(int listener) {
+  const Description* end = descriptor(listener).shared;
+  return end && end->tcp.connections_in_front > 0;
+}
+
+// For a listener that has turned real: see supervisor/output/queued_connections.h.
+long accept_from_front(int listener, int flags, Address& peer) {
+  AHEAD_PASS(redeliver_all_signals());
+  AHEAD_PASS(wait_until_committed("a socket"));
+  OwnedFd number(sys(SYS_fcntl, listener, F_DUPFD_CLOEXEC, 0));
+  AHEAD_PASS(number.get());
+  DescriptorFetch fetch;
+  AHEAD_PASS(fetch.prepare());
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    if (!has_connection_in_front(listener)) return kRestart;
+    AHEAD_PASS(fetch.ask(*descriptor(listener).shared));
+    return descriptor(listener).shared->tcp.connections_in_front--, 0;
+  }));
+  const OwnedFd real(fetch.take());
+  if (real.get() < 0) return -ECONNABORTED;
+  const auto fd = static_cast<int>(number.get());
+  AHEAD_PASS(replace_descriptor(fd, real.get(), flags & SOCK_CLOEXEC));
+  sys(SYS_fcntl, fd, F_SETFL, flags & SOCK_NONBLOCK);
+  peer.ask(SYS_getpeername, fd);
+  return count_holders(number.keep(), flags & SOCK_CLOEXEC, true);
 }
 
 // Who has connected.
@@ -303,15 +341,37 @@ long accept_own(int listener, sockaddr* address, socklen_t* length, int flags) {
                         (!address || (writable(length) && static_cast<int>(*length) >= 0 &&
                                       writable(reinterpret_cast<char*>(address),
                                                std::min<size_t>(*length, sizeof(sockaddr_in6)))));
+  Address peer;
+  if (has_connection_in_front(listener) && !is_own_listener(listener)) {
+    if (flags & ~(SOCK_CLOEXEC | SOCK_NONBLOCK)) return -EINVAL;
+    if (!is_plain) return -EFAULT;
+    const long fd = accept_from_front(listener, flags, peer);
+    AHEAD_PASS(fd);
+    return peer.give_to(address, length), fd;
+  }
   if (!is_own_listener(listener) || !is_plain) return kUseMount;
   const long arrival = find_arrival(listener);
   AHEAD_PASS(arrival);
   if (arrival == kNobody) return sleep_until_ready({.fd = listener, .events = POLLIN}) ?: kRestart;
-  Address peer;
   const long fd = arrival == kFromJob ? accept_queued(listener, flags, peer)
                                       : accept_outsider(listener, flags, peer);
   AHEAD_PASS(fd);
   return peer.give_to(address, length), fd;
+}
+
+void note_shutdown(int fd) {
+  if (!has_connection_in_front(fd) || kernel_option(fd, SOL_SOCKET, SO_ACCEPTCONN) > 0) return;
+  const JobLock lock;
+  TcpSocket& listener = descriptor(fd).shared->tcp;
+  listener.connections_in_front = 0, listener.is_shut_down = true;
+  job().journal.append<Remark>(&actor());  // whose release has the supervisor look
+  job().journal.ask_to_close_batch(Journal::Urgency::urgent);
+}
+
+void require_whole_queue_in_kernel(int fd) {
+  if (has_connection_in_front(fd))
+    die("cannot pass on a listener whose queue has connections from both the job and another "
+        "program; run the job with `ahead run --wait`");
 }
 
 bool is_abandoned_connection(int listener, int fd) {

@@ -37,6 +37,10 @@ long connect_own(int fd, const sockaddr* address, socklen_t length);
 long accept_own(int listener, sockaddr* address, socklen_t* length, int flags);
 // As hiredis does, to learn how a connect that did not block has ended.
 long connect_again(int fd, const sockaddr* address, socklen_t length);
+// Follows the kernel's shutdown, which resets what is in a listener's queue.
+void note_shutdown(int fd);
+// Before others get a listener that has turned real. They could not fetch what is kept in front.
+void require_whole_queue_in_kernel(int fd);
 // Follows the kernel's accept of `fd`. True if nobody ever made that connection: see connect_own().
 bool is_abandoned_connection(int listener, int fd);
 

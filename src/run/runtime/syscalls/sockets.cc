@@ -198,7 +198,9 @@ long sys_setsockopt(const SyscallArgs& call) {
 
 long sys_shutdown(int fd, int how) {
   const long own = shut_down_own(fd, how);
-  return own == kUseMount ? leave_to_kernel(syscall_args(SYS_shutdown, fd, how)) : own;
+  if (own != kUseMount) return own;
+  AHEAD_PASS(leave_to_kernel(syscall_args(SYS_shutdown, fd, how)));
+  return note_shutdown(fd), 0;
 }
 
 long sys_memfd_create(const char* name, unsigned flags) {
@@ -339,7 +341,9 @@ long sys_receive(const SyscallArgs& call) {
                                 reinterpret_cast<socklen_t*>(a[2]), accept_flags);
     if (own != kUseMount) return own;
   }
+  const bool was_own_listener = accepts && is_own_listener(fd);
   AHEAD_PASS(require_socket(fd));
+  if (was_own_listener) return kRestart;
   if (const long asked = ask_about_network(call); asked != kUseMount) return asked;
   const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];
   if (flags & (MSG_OOB | MSG_ERRQUEUE)) return pass(call, "", "a socket");

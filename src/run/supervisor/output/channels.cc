@@ -199,15 +199,25 @@ bool move_queue(Pipe& listener) REQUIRES_JOB_LOCK {
   // Without it, its last close has been released, and leave_queue() resets them.
   const Fd real(listener.reader()->kernel_fd.exchange(-1));
   if (!real) return true;
-  // Outsiders may have filled the kernel's queue.
-  const uint32_t backlog = listener.socket->backlog, queued = listener.count_queued();
-  if (queued > 0) ::listen(real.get(), static_cast<int>(backlog + queued + 1));
+  const Pipe* first = listener.first_queued();
+  if (!first) return true;
+  admit_only(real, *first);
+  pollfd arrival{.fd = real.get(), .events = POLLIN, .revents = 0};
+  const bool has_outsider = ::poll(&arrival, 1, 0) > 0;
+  // Its backlog may be too small for them all.
+  const uint32_t backlog = listener.socket->backlog;
+  ::listen(real.get(), static_cast<int>(backlog + listener.count_queued() + 1));
   while (Pipe* connection = listener.first_queued()) {
-    requeue_in_kernel(*connection);
+    if (has_outsider) {
+      keep_in_front(*listener.reader(), *connection);
+    } else {
+      requeue_in_kernel(real, *connection);
+    }
     refill_pair(*connection);
     connection->finish_turning_real();
   }
-  if (queued > 0) ::listen(real.get(), static_cast<int>(backlog));
+  ::listen(real.get(), static_cast<int>(backlog));
+  admit_all(real);
   return true;
 }
 
@@ -508,6 +518,10 @@ void Channels::replace_fifo(Pipe& fifo) {
 void Channels::tend(Position through) {
   through_ = through = std::max(through, through_);
   has_fifos_ = false;
+  if (has_fronts_) {
+    const JobLock lock;
+    has_fronts_ = reset_abandoned_fronts();
+  }
   if (job().channels.empty() && mirrors_.empty() && kept_slaves_.empty()) return;
   std::vector<Pipe*> fifos;
   {
@@ -529,6 +543,7 @@ void Channels::tend(Position through) {
       if (pipe.is_connection()) end_if_closed(pipe, through);
       if (turns && pipe.terminal) keep_slave(refill_terminal(pipe));
       if (turns) pipe.finish_turning_real();
+      has_fronts_ |= turns && is_listener;
     }
     if (keeps_real_pipe || !job().supervisor_files.has_room(SupervisorFiles::Claim::optional))
       close_adopted_ends();

@@ -78,6 +78,7 @@ class Channels {
   std::atomic<int> events_ = -1;
   Position through_ = 0;
   bool has_fifos_ = false;
+  bool has_fronts_ = false;  // perhaps: see queued_connections.h
   bool must_look_again_ = false;
 };
 
