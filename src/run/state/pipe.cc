@@ -312,18 +312,33 @@ void Pipe::drain(std::span<char> bytes) {
   advance(bytes.size());
 }
 
+// A shell's `read` takes one byte at a time. Reads can share a record if they are undone together,
+// and if they take from one write: a rollback cancels records from the last to the first, and a
+// write must be unread by its turn.
+bool Pipe::may_add_to_last_read(const Process& actor, uint64_t bytes) const {
+  return reads_.maker() == &actor &&
+         reads_.at() > std::max(actor.merges_after(), job().journal.last_rollback) &&
+         cursor_.offset > 0 && cursor_.offset + bytes <= cursor_.piece->size &&
+         last_read_->bytes > 0 && last_read_->reached == cursor_.piece;
+}
+
 void Pipe::consume(Process& actor, Description& through, uint64_t bytes) {
   AHEAD_CHECK(nature == Nature::ours);
   const bool was_full = room() < kAtomicWrite;
-  PipeRead& record = job().journal.append<PipeRead>(&actor);
-  record.pipe = this;
-  record.from = cursor_;
-  record.bytes = bytes;
+  if (may_add_to_last_read(actor, bytes)) {
+    actor.effects++;
+    reads_.renew();
+  } else {
+    last_read_ = &job().journal.append<PipeRead>(&actor);
+    last_read_->pipe = this;
+    last_read_->from = cursor_;
+    actor.note_effect(*last_read_);
+    reads_.supersede(*last_read_);
+  }
   advance(bytes);
-  record.reached = cursor_.piece;
-  actor.note_effect(record);
-  through.last_use = record.at;
-  reads_.supersede(record);
+  last_read_->bytes += bytes;
+  last_read_->reached = cursor_.piece;
+  through.last_use = std::max(through.last_use, last_read_->at);
   actor.last_pipe_read = this;
   const bool was_kept = std::exchange(first_in_line_, nullptr);
   // Linux tells the writers of a pipe only if it was full.

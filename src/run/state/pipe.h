@@ -27,6 +27,8 @@
 
 namespace ahead::run {
 
+struct PipeRead;
+
 // The bytes of one write follow it, or of several in a row.
 struct Piece {
   Piece* next = nullptr;
@@ -235,6 +237,7 @@ class Pipe {
   uint64_t room_with(uint64_t most) const;
   bool knows_of_room(const Process& observer, uint64_t bytes) const;
   bool may_add_to_newest(const Process& actor) const;
+  bool may_add_to_last_read(const Process& actor, uint64_t bytes) const;
   Description* open_end(bool writes) const;
   // The list of the ends on that side, if there can be several.
   std::optional<Description*> many_ends(bool writes) const;
@@ -257,6 +260,7 @@ class Pipe {
   Position frozen_at_ = 0;
   uint64_t retired_ = 0;  // of the bytes_taken(), those whose reads have been released
   WriterStamp reads_;
+  PipeRead* last_read_ = nullptr;  // gone once `reads_` has no maker
   // The last observe_room() that had to look at `reads_`.
   struct {
     const Process* by = nullptr;  // only compared
