@@ -286,6 +286,11 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
     return;
   }
   const bool is_kept = try_to_log_signal(*info, how_met(signal));
+  // A fast call that let faults in is about to restore the program's mask, which has no SIGSYS.
+  if (frame->mask & bit_of(SIGSYS)) {
+    frame->mask = kAllSignals;
+    return put_back_signal(me.program->real_pid, me.real_tid, signal, info);
+  }
   note_ending(signal);
   if (is_kept) {
     me.shared_signals.entering = info;
