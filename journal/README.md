@@ -229,6 +229,7 @@ three entries below are the place to start.
 | [size-floor](size-floor.md) | Which offsets can the mount be sure are not the kernel's end of a file? |
 | [plain-mount-floor](plain-mount-floor.md) | Which round trips of `tar` and SQLite on the plain mount can go, with no answer changed? |
 | [cost-of-a-process](cost-of-a-process.md) | Why does a build with no turns still take 1.25 times local, and what is the floor? |
+| [cost-of-threads](cost-of-threads.md) | What do real tools cost in a job with no wait, and how long should a batch stay open beside a large process? |
 | [where-the-clock-goes](where-the-clock-goes.md) | Is a full build held up by a serial path, and do huge pages for programs help? |
 | [races-of-the-mount](races-of-the-mount.md) | What went wrong when the daemon heard late of a close, or a `stat` slept in the kernel? |
 | [races-of-volumes](races-of-volumes.md) | Which of the administrator's commands returned before their effect held everywhere? |

@@ -51,3 +51,5 @@ waits close many short batches in between, so the fork's own batch must be the l
 
 What stands in the way now is the copy itself: two forks at a second each. Copying all pages at once with `MADV_POPULATE_WRITE` took 0.84 s against 1.09 in a trial of its own, too little to build.
 Later runs, two at a time on the same cores, took 4.9 to 7.3 s against 2.1 to 2.5. The price is that the job's output and saves lag by up to 2 s while such a process forks, unless somebody waits for them.
+
+A model that does not print now forks at its full size once in 4 s at most: see [cost-of-threads](cost-of-threads.md#batches-stay-open-for-a-dear-checkpoint).
