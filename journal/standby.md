@@ -131,3 +131,7 @@ Another cause of chance failures: a call by path got `ECONNABORTED` in one of 40
 
 Once in some 300 promotions under load, a change of sites with two groups of one server ended after 60 s with "the standby is promoted, but does not serve everything yet: / has no sequencer". A job had been writing to both groups until its daemon was killed.
 The first group's new server had logged both its sequencers, and then answered neither the command nor the second group, and logged no more. Whether it had died or hung is not known.
+
+That case was then run 819 times at a load of 50 to 90, and 197 times on servers that stall at random (`./dev shake`), and never failed. The kernel's log of that hour has no crash of a server, so it hung, or got a signal.
+ThreadSanitizer's lock checker, preloaded into the promoted servers, found no inverted order. A `kill` of a stale pid by another program would fit, since a promoted server starts dozens of threads, whose ids come from the same 32,768; but nothing shows that.
+The cause is still not known. A test whose promotion fails now prints whether each server runs, its state and its stacks.
