@@ -23,4 +23,4 @@ The rule names no pipe: it holds for any two processes that hear only from each 
 `writer_stamp_test.cc` runs 20,000 random histories of three processes through the real rules, fails each guess in turn, and checks who goes back. It fails without the second condition.
 It passes without the third, so that one rests on the argument alone.
 
-**The gain** is in counts only. A build of 16 blocks on a busy machine took 1,712 forks before and 1,448 after, though it happened to have twice the batches.
+**The gain** is in counts only. A build of 16 blocks on a busy machine took 1,712 forks before and 1,448 after, though it happened to have twice the batches. The full build on 32 cores went from about 10,000 to 8,000.

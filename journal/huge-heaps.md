@@ -13,6 +13,8 @@ so `fork`, `mmap` and `exit` slept 3 to 5 s in all. The thread kept 8 to 16 MiB 
 Now a page that is in use is collapsed only while the job has at most 16 processes and checkpoints. That includes its very start, where the same wait had cost a no-op build 9 ms for each page.
 Ahead of the heaps, the lead grows with the number of processes. `fallocate` gives the kernel the one small page that it insists on, so that nobody has mapped it. A page that the heap reaches first stays small.
 
+Afterwards a traced build never had fewer than 25 cores busy until its last round of blocks, where three traced builds before had fallen to 2, 14 and 18. Processes slept 3 to 7 s on the job's lock, and 7 to 19 s before. Those were different machines.
+
 The cache's index follows the same rule. What a cold build adds to it stays in small pages until the job is calm.
 
 ## Heaps

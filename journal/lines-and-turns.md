@@ -51,6 +51,13 @@ The lines took from 0.5 to 14 ms, since each waits twice for a thread to wake, j
 **The change.** Each effect notes the last one in its causal past. The releaser then makes lines together, and checks together, as far as that allows (`output/effect_order.h`), and gives a terminal up to 16 KiB of lines in one write.
 On those four cores a turn's effects took 4 to 20 ms before, typically 9, and 3 to 15 after, typically 5. Those were different runs on a busy machine.
 
+| On 32 quiet cores, in turn | Seconds | Effects, ms | Flight, ms |
+|---|---|---|---|
+| In the journal's order | 8.09, 8.33 | 10.9, 11.0 | 79.5, 79.7 |
+| Gathered | 8.04, 8.00 | 9.4, 9.1 | 78.3, 78.6 |
+
+**That is under 2 ms of a turn, where we had hoped for 6,** and the clock hardly shows it. Both rows give a terminal several lines in one write where they are neighbours. We did not find out where the other 9 ms go on 32 cores.
+
 **The simulator refuted the first version** within 700 seeds. A process that has printed a guessed line takes no new checkpoint to hear of an *older* check, since that one used to be over before the line was shown.
 If the line overtakes the check and the check fails, the line must be taken back. So hearing of an effect now also counts as a cause of the effects that were made under the same checkpoint.
 
@@ -64,7 +71,7 @@ If the line overtakes the check and the check fails, the line must be taken back
 
 ## What stands in the way
 
-A turn takes about 107 ms, where the floor is 62.
+A turn took about 107 ms before the effects were gathered and the servers were made quicker, and [takes 91 since](where-the-time-goes.md#after-the-stall-the-heaps-and-the-leases). The floor is 62. This list is from before.
 
 - **The flight** is 22 to 30 ms over the round trip. The daemon decodes a batch of some thousands of guesses several times, and the servers check and log it. Nothing of that can overlap the turn before.
 - **The effects** take 13 ms. Each line makes the supervisor forget what it knows of `/usr`, so it asks the kernel again for the next check, and each line passes through a thread of its own.
