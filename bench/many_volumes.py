@@ -1,5 +1,6 @@
 """What idle volumes cost their servers, how long one takes to wake, and whether they slow a failover."""
 import argparse
+import contextlib
 import os
 import re
 import statistics
@@ -77,7 +78,9 @@ def main() -> None:
         if options.wipe:
             lab.server(3, "wipe")
             began = time.monotonic()
-            lab.server(3, "start"), await_spare(lab)
+            with contextlib.suppress(AssertionError):  # the lab waits only 100 s for its vote
+                lab.server(3, "start")
+            await_spare(lab)
             print(f"an empty server is a spare after {time.monotonic() - began:.0f} s")
         assert lab.client("bob").plain("cat v0/file").output == "0\n"
 
