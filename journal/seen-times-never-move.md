@@ -38,4 +38,7 @@ The rest are `test -s`, `diff`, 300 later files, and one later file in `$TMPDIR`
 **The price.** `test -s draft && mv draft file`, or a `cat` of a file that was written after the draft, leaves the draft as old as a waited run would. So do more than 256 later files. Three cases of
 `test_a_draft_that_is_checked_and_renamed_late_is_newer_than_what_was_built_meanwhile` asserted the opposite, and gave way to `test_a_draft_whose_time_was_seen_keeps_it_at_a_late_rename`.
 
+**`chmod` in the rename's batch.** Under load about one `chmod +x draft; mv draft file` in ten still left a stale object. When the two shared a batch, the `chmod` counted as late with the rename, which made `mv`'s guess about the draft wrong,
+and `mv`'s second try was no longer late. We took it for a slow test until `--explain` showed the rollback. A change that leaves the time of modification alone now keeps its own time.
+
 **Not done.** A write by a sibling that has read the draft, and of which the renamer has not heard, is not carried along, so it can end up older than the draft.

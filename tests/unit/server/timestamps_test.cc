@@ -120,6 +120,14 @@ TEST_F(TimestampsTest, ACarriedFileGetsTheTimeAtWhichItsWriteWasSaved) {
   EXPECT_EQ(mtime(log), time(4) + 1);
 }
 
+TEST_F(TimestampsTest, AChmodBeforeALateRenameKeepsItsTimeSoThatTheRenamersLookHolds) {
+  save_draft_and_log_late();
+  set_time(8);
+  EXPECT_TRUE(passes(ann, {by_a_job(1.15, chmod(other, 0755)), attributes(other, 1),
+                           by_a_job(1.2, rename_over_source()), carrier(1.2, other)}));
+  EXPECT_GT(mtime(other), mtime(object));
+}
+
 TEST_F(TimestampsTest, NoCarriedTimeMovesIfAColleagueHasSeenOne) {
   save_draft_and_log_late();
   EXPECT_TRUE(passes(bob, {attributes(log)}));
