@@ -39,9 +39,10 @@ Result<BackupChain> open_base(const std::string& base_path, const std::string& p
   AHEAD_TRY(base);
   std::error_code ignored;
   head.base = base->newest().fingerprint();
-  // Nobody can tell where a stream will be stored, so it must be put beside its base.
+  // Nobody can tell where a stream will be stored, so it must be put beside its base. A symlink
+  // such as `latest` would lead elsewhere by then.
   if (path == kStandardOutput) {
-    head.base_path = std::filesystem::path(base_path).filename();
+    head.base_path = std::filesystem::weakly_canonical(base_path, ignored).filename();
     return base;
   }
   for (const BackupReader& needed : base->files()) {

@@ -176,7 +176,13 @@ Status BackupReader::each_piece(const std::function<Status(const BackupPiece&)>&
     const auto piece = next_piece(records, check);
     AHEAD_TRY(piece);
     AHEAD_TRY(take(*piece));
-    if (piece->last) return {};
+    if (!piece->last) continue;
+    // Streams may have been stored one behind the other, each with a tape's padding. Whoever names
+    // that file hardly means the oldest.
+    const size_t next = pieces_.find_first_not_of('\0', pieces_.size() - records.rest().size());
+    if (next == pieces_.npos || !pieces_.substr(next).starts_with(kHeading)) return {};
+    return Error{EINVAL, concat(path_, " holds another backup after its first ",
+                                kHeading.size() + next, " bytes: split it there")};
   }
 }
 

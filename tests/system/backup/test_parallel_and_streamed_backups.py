@@ -2,6 +2,7 @@
 import json
 import os
 import pty
+import re
 import subprocess
 
 import pytest
@@ -68,6 +69,26 @@ def test_a_streamed_chain_can_be_restored(lab):
         sums = "sha256sum own {a,a/inner,b,c,d/deep}/{own,common,many/149}"
         back = new.client("root", user="0:0").plain(sums).output
     assert back == office.plain(sums).output and back.startswith(before)
+
+
+def test_a_stream_still_finds_a_base_that_was_named_by_a_symlink(lab):
+    local(f"""{BIN}/ahead backup {lab.folder} - >sunday; ln -s sunday latest
+        {BIN}/ahead backup {lab.folder} - --since latest >monday; ln -sf monday latest""", lab.scratch)
+    assert f"It needs {lab.scratch}/sunday" in ahead("verify-backup monday", lab.scratch).output
+
+
+@pytest.mark.parametrize("store", ["cat", "dd bs=64k iflag=fullblock conv=sync"], ids=["plain", "padded"])
+def test_streams_in_one_file_are_not_taken_for_the_oldest(lab, store):
+    office = lab.client("root", user="0:0")
+    for text in "old", "new":
+        office.run(f"echo {text} >file")
+        local(f"{BIN}/ahead backup {lab.folder} - | {store} >>both", lab.scratch)
+    assert "another backup" in ahead(f"restore {lab.folder} both --path file --to back", lab.scratch, status=1).errors
+    length = re.search(r"first (\d+) bytes", ahead("verify-backup both", lab.scratch, status=1).errors)[1]
+    local(f"(head -c {length} >first; cat >second) <both", lab.scratch)
+    for part in "first", "second":
+        ahead(f"restore {lab.folder} {part} --path file --to {part}", lab.scratch)
+    assert office.plain("cat first second").output == "old\nnew\n"
 
 
 def test_a_stream_outlasts_a_restart_of_the_servers(lab):
