@@ -121,8 +121,8 @@ if not (child := os.fork()):
         os.write(2, b"failed\n"), signal.pause()
     try:
         tell()
-    except OSError as error:  # a quota that let the copy overdraw it refuses a flag on the share
-        assert error.errno == errno.EDQUOT, error
+    except OSError as error:  # only output may overdraw a quota, which then refuses a flag on the share
+        assert error.errno == errno.EDQUOT and copy == "-", error
         os.write(2, b"failed\n"), signal.pause()
     if way != "exit":
         os.read(may_go, 1)
