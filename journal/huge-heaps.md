@@ -42,4 +42,15 @@ The ranges overlap, and the stall was still in both. The 4 core-seconds are what
 The heap's address loses two bits of its randomness.
 
 **Sparse memory is the danger.** A simulator that touches one page in each 2 MiB would take 512 times the memory, on a machine whose administrator has chosen `madvise` to prevent just that. A process therefore earns 24 KiB of advice with each page fault,
-and 512 MiB at most. A huge page counts as one fault, so a seventh of a dense heap stays small. We considered `mincore` on a sample of mappings, which would need a table of them.
+and 512 MiB at most. A huge page counts as one fault, so a seventh of a dense heap stays small.
+
+**Anonymous mappings of 2 MiB or more had the advice too, and lost it.** The table above was measured with it. The advice belongs to the mapping, and Linux has no call that takes it back:
+
+| A program that | Local disk | With the advice |
+|---|---|---|
+| Grows 4 MiB to 2 GiB with `realloc`, and stores once in each 2 MiB | 5 MiB resident | 2,048 MiB |
+| Maps a part of a mapping afresh, or extends it by a second `mmap`, and gives the whole to `mremap` | It moves | `EFAULT`, since the parts differ and do not merge |
+
+`MADV_NOHUGEPAGE` at the `mremap` would cure the first, but slow such a program where huge pages are on for everybody. It does not cure the second.
+
+A mapping that the program puts just beyond its break met the kernel's larger heap, and went with it when that shrank. The surplus is now given back first. The runtime does not see a private anonymous `mmap` from code that it has not patched.

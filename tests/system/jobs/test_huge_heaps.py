@@ -15,9 +15,13 @@ def test_the_break_moves_as_the_kernel_would_move_it_through_a_rollback(lab):
     assert Stale(lab, f"{PAUSE}; {program}").heal().output == expected
 
 
+def test_its_own_mappings_go_where_it_puts_them_and_can_be_moved(lab):
+    """P1."""
+    script = f"{compiled(lab, 'heap')} by_hand"
+    assert lab.client("office").run(script).output == local(script).output == "beyond 1 1\nmoved 1\n"
+
+
 @pytest.mark.skipif(not Path("/sys/kernel/mm/transparent_hugepage").exists(), reason="the kernel has no huge pages")
-@pytest.mark.parametrize("mappings, stride, least, most", [(0, 0, 40, 66), (16, 4096, 40, 64), (200, 2 << 20, 0, 32)],
-                         ids=["break", "dense_mappings", "sparse_mappings"])
-def test_a_process_earns_huge_pages_by_using_its_memory(lab, mappings, stride, least, most):
-    advised = int(lab.client("office").run(f"{compiled(lab, 'heap')} {mappings} {stride}").output)
-    assert least <= advised <= most
+@pytest.mark.parametrize("use, least, most", [("dense", 40, 66), ("sparse", 0, 32), ("remapped", 0, 16)])
+def test_a_process_earns_huge_pages_by_using_its_memory(lab, use, least, most):
+    assert least <= int(lab.client("office").run(f"{compiled(lab, 'heap')} {use}").output) <= most

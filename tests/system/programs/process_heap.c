@@ -55,13 +55,28 @@ static void move_the_break(void) {
   printf("full %d %d\n", errno == ENOMEM, (char*)syscall(SYS_brk, 0) == last);
 }
 
+static char* map(char* at, size_t length, int flags) {
+  return mmap(at, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | flags, -1, 0);
+}
+
+static void map_by_hand(void) {
+  grow(100, 1);
+  char* const beyond = (char*)sbrk(0) + 2 * kPage;
+  const int was_free = map(beyond, kPage, MAP_FIXED_NOREPLACE) == beyond;
+  printf("beyond %d %d\n", was_free, sbrk(kStep) == (void*)-1);
+  char* const whole = map(0, 4 * kMiB, 0);
+  map(whole + kMiB, kMiB, MAP_FIXED);
+  printf("moved %d\n", mremap(whole, 4 * kMiB, 8 * kMiB, MREMAP_MAYMOVE) != MAP_FAILED);
+}
+
 // Prints for how many MiB the kernel has been asked for huge pages.
-static void show_advice(int mappings, int stride) {
-  for (int made = 0; made < mappings; made++) {
-    char* memory = mmap(0, 4 * kMiB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    for (int at = 0; at < 4 * kMiB; at += stride) memory[at] = 1;
+static void show_advice(const char* use) {
+  if (!strcmp(use, "dense")) grow(500, 1);
+  for (int step = 0; !strcmp(use, "sparse") && step < 200; step++) *(char*)sbrk(4 * kMiB) = 1;
+  if (!strcmp(use, "remapped")) {
+    grow(100, 1);
+    mremap(map(0, 2 * kMiB, 0), 2 * kMiB, 1024 * kMiB, MREMAP_MAYMOVE);
   }
-  if (mappings == 0) grow(500, 1);
   FILE* maps = fopen("/proc/self/smaps", "r");
   long size = 0, advised = 0;
   for (char line[4400]; fgets(line, sizeof line, maps);) {
@@ -74,7 +89,7 @@ static void show_advice(int mappings, int stride) {
 int main(int count, char** words) {
   static char buffer[4096];
   setvbuf(stdout, buffer, _IOFBF, sizeof buffer);  // or malloc would move the break too
-  if (count == 3) return show_advice(atoi(words[1]), atoi(words[2])), 0;
   sbrk(-(long)sbrk(0) & (kPage - 1));
-  move_the_break();
+  if (count == 1) return move_the_break(), 0;
+  strcmp(words[1], "by_hand") ? show_advice(words[1]) : map_by_hand();
 }

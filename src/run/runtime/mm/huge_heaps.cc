@@ -16,18 +16,15 @@ struct {
 
 uint64_t next_boundary(uint64_t address) { return (address + kHugePage - 1) & ~(kHugePage - 1); }
 
-// A simulator's model of a memory is touched here and there, and could take 512 times as much in
-// huge pages. So a process earns them by its faults, and only up to a limit.
-bool advise(uint64_t start, uint64_t length, auto prepare) {
+// A heap may be touched only here and there, and could take 512 times as much in huge pages. So a
+// process earns them by its faults, and only up to a limit.
+bool has_earned(uint64_t length) {
   constexpr uint64_t kEarnedByFault = 6 * kPage, kMostAdvised = 512 * kMiB;
   if (!has_policy(Policy::huge_heaps) || length > kMostAdvised - heap.advised_bytes) return false;
   rusage usage;
   sys(SYS_getrusage, RUSAGE_SELF, &usage);
   const uint64_t faults = usage.ru_minflt + program().used_before.ru_minflt;
-  if (heap.advised_bytes + length > faults * kEarnedByFault || !prepare()) return false;
-  heap.advised_bytes += length;
-  sys(SYS_madvise, start, length, MADV_HUGEPAGE);
-  return true;
+  return heap.advised_bytes + length <= faults * kEarnedByFault;
 }
 
 bool move_kernels_break(uint64_t to) { return (heap.kernels_break = sys(SYS_brk, to)) == to; }
@@ -35,8 +32,12 @@ bool move_kernels_break(uint64_t to) { return (heap.kernels_break = sys(SYS_brk,
 // A heap that shrinks and grows across a boundary would have 2 MiB cleared each time.
 bool grow_by_huge_pages(uint64_t wanted) {
   const uint64_t first = next_boundary(heap.kernels_break), end = next_boundary(wanted);
-  return wanted > heap.highest_break && end > first &&
-         advise(first, end - first, [&] { return move_kernels_break(end); });
+  if (wanted <= heap.highest_break || end <= first || !has_earned(end - first) ||
+      !move_kernels_break(end))
+    return false;
+  heap.advised_bytes += end - first;
+  sys(SYS_madvise, first, end - first, MADV_HUGEPAGE);
+  return true;
 }
 
 }  // namespace
@@ -60,11 +61,11 @@ long sys_brk(uint64_t wanted) {
   return static_cast<long>(heap.programs_break);
 }
 
-// Advice for a part would split the mapping, and mremap could then no longer move it.
-void offer_huge_pages(long start, size_t length, int protection, int flags) {
-  if (start >= 0 && length >= kHugePage && protection == (PROT_READ | PROT_WRITE) &&
-      flags == (MAP_PRIVATE | MAP_ANONYMOUS))
-    advise(start, length, [] { return true; });
+void make_way_beyond_break(const void* start, size_t length) {
+  const uint64_t first = as_word(start);
+  if (first != 0 && first < heap.kernels_break && first + length > heap.programs_break &&
+      static_cast<uint64_t>(sys(SYS_brk, 0)) == heap.kernels_break)
+    move_kernels_break(heap.programs_break);
 }
 
 }  // namespace ahead::run

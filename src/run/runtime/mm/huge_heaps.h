@@ -5,8 +5,10 @@
 // huge page only where a whole one is mapped before it is touched, and malloc moves the break by
 // 128 KiB at a time. So the kernel's break is kept at the next boundary, beyond the program's.
 //
-// A program can tell only by its size, as on a machine that has huge pages on for everybody, and by
-// not getting SIGSEGV just beyond its break. See journal/huge-heaps.md.
+// A program can tell by its size, as on a machine that has huge pages on for everybody, and by not
+// finding the addresses just beyond its break unmapped. Its own mappings get no advice, which could
+// not be taken back: mremap would stretch it over gigabytes, and fails where it ends. See
+// journal/huge-heaps.md.
 #pragma once
 
 #include <cstddef>
@@ -20,7 +22,7 @@ uint64_t place_heap(uint64_t lowest);
 
 long sys_brk(uint64_t wanted);
 
-// For a private anonymous mapping that the program has just made.
-void offer_huge_pages(long start, size_t length, int protection, int flags);
+// Before the program maps something at an address of its own choice.
+void make_way_beyond_break(const void* start, size_t length);
 
 }  // namespace ahead::run

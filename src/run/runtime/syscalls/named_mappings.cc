@@ -45,8 +45,8 @@ long map_and_name(void* address, size_t length, int protection, int flags, int f
   if (is_shared && file.kind == Descriptor::Kind::share && job().settings.explains)
     AHEAD_PASS(note_name_for_explaining(name.file));
   if (is_shared && protection & PROT_WRITE && holds_java_counters(fd, file)) return -ENODEV;
+  make_way_beyond_break(address, length);
   const long result = sys_mmap(address, length, protection, flags, fd, offset);
-  offer_huge_pages(result, length, protection, flags);
   if (result < 0 || !program().mappings) return result;
   name.start = reinterpret_cast<char*>(result), name.end = name.start + whole_pages(length);
   if (const std::span<Mapping> listed = mappings_in(name.start, length); !listed.empty()) {
