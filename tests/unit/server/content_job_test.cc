@@ -73,6 +73,19 @@ TEST_F(ContentJobTest, AnotherWriterOfTheFileWaitsAndNobodyElseDoes) {
   EXPECT_TRUE(content(file) == "old" + large + "bob" + large);
 }
 
+TEST_F(ContentJobTest, AWriterWaitsEvenIfItsBytesCouldBeHashedInline) {
+  Pending first{ann, batch(ann, {append(file, large)})};
+  ASSERT_EQ(try_handle(first), Kind::needs_content);
+  Pending second{bob, batch(bob, {append(file, "bob")})};
+  ASSERT_EQ(try_handle(second), Kind::waiting);
+  EXPECT_EQ(content(file), "old");
+
+  first.job->run();
+  ASSERT_EQ(try_handle(first), Kind::done);
+  ASSERT_EQ(try_handle(second), Kind::done);
+  EXPECT_TRUE(content(file) == "old" + large + "bob");
+}
+
 TEST_F(ContentJobTest, AGuessThatGoesStaleMeanwhileKeepsTheBytesOffTheDisk) {
   Pending write{ann, batch(ann, {name_is(Ino::root, "g", Ino::none), append(file, large)})};
   ASSERT_EQ(try_handle(write), Kind::needs_content);
