@@ -21,6 +21,9 @@ def store_without_server_3(lab, mib):
     lab.server(3, "wipe")
     content = save(fresh_client(lab).mount / "big", random.Random(1).randbytes(mib * MIB))
     eventually(lambda: all(size_of(packs(lab, number)) > 0.9 * len(content) for number in (1, 2)))
+    # Until then a flush may add a pack, and a copy would at once collect one that is marked.
+    for pattern in "cluster/parcels/*", "store/*.unsettled":
+        eventually(lambda: not any(list(data(lab, number).glob(pattern)) for number in (1, 2)))
     return content
 
 
