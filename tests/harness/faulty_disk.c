@@ -1,15 +1,17 @@
 // Preloaded into a server, it makes syncs slow or makes them hang. While the file that SYNC_FAULT
 // names exists, it holds a number of milliseconds and a part of a path, such as "1000 /store/". Each
-// sync of a path with that part then takes so long, or until the file is removed.
+// sync of a path with that part then takes so long, or until the file is removed. READ_FAULT does
+// the same for pread.
+#include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static void delay(int fd) {
-  const char* fault = getenv("SYNC_FAULT");
-  FILE* file = fopen(fault, "re");
+static void delay(const char* variable, int fd) {
+  const char* fault = getenv(variable);
+  FILE* file = fault ? fopen(fault, "re") : NULL;
   if (!file) return;
   long left = 0;
   char part[64] = "", link[64], path[4096] = "";
@@ -21,6 +23,13 @@ static void delay(int fd) {
 }
 
 int fdatasync(int fd) {
-  delay(fd);
+  delay("SYNC_FAULT", fd);
   return syscall(SYS_fdatasync, fd);
+}
+
+ssize_t pread(int fd, void* buffer, size_t size, off_t at) {
+  const int before = errno;
+  delay("READ_FAULT", fd);
+  errno = before;
+  return syscall(SYS_pread64, fd, buffer, size, at);
 }

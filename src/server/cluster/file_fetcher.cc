@@ -15,26 +15,21 @@ constexpr size_t kSlicesInFlight = 8;
 constexpr size_t kMostGapsInSlice = 8;  // with more, the lender had better send all of it
 // A helper that has failed, or lacks most of what it was asked for, is left alone for so long.
 constexpr auto kHelpersRest = 5s;
+// Its disk may hang while it still answers reports, and the lender must not end its loan meanwhile.
+constexpr auto kPatienceWithHelper = 5s;
 
-struct Range {
-  uint64_t size() const { return end - from; }
+}  // namespace
 
-  uint64_t from = 0, end = 0;
-};
-
-// Those in which a chunk would fit. One at the end may be the first part of a chunk.
-std::vector<Range> gaps_in(Range range, std::span<const PackedChunk> chunks) {
-  std::vector<Range> gaps;
+std::vector<PackRange> gaps_in(PackRange range, std::span<const PackedChunk> chunks) {
+  std::vector<PackRange> gaps;
   for (const PackedChunk& chunk : chunks) {
-    if (chunk.place.offset - range.from >= kLeastPackedChunkBytes)
-      gaps.push_back({range.from, chunk.place.offset});
+    const size_t least = &chunk == chunks.data() ? 1 : kLeastPackedChunkBytes;
+    if (chunk.place.offset - range.from >= least) gaps.push_back({range.from, chunk.place.offset});
     range.from = chunk.end();
   }
   if (range.size() > 0) gaps.push_back(range);
   return gaps;
 }
-
-}  // namespace
 
 class FileFetcher::Worker {
  public:
@@ -51,13 +46,13 @@ class FileFetcher::Worker {
 
  private:
   struct Part {
-    Range range;
+    PackRange range;
     Pending<ReadSnapshot> bytes;
   };
-  // It begins and ends between two chunks.
+  // It cuts no chunk of `chunks` in two, but may cut one that has no row yet, or had none.
   struct Slice {
     std::shared_ptr<File> file;
-    Range range;
+    PackRange range;
     std::span<const PackedChunk> chunks;
     std::optional<Pending<GetChunks>> from_helper;
     std::vector<Part> from_lender;
@@ -88,7 +83,7 @@ class FileFetcher::Worker {
 
   Slice next_slice() {
     const uint64_t size = asked_file_->tail.file.size;
-    Range range{asked_until_, std::min(asked_until_ + kSliceBytes, size)};
+    PackRange range{asked_until_, std::min(asked_until_ + kSliceBytes, size)};
     size_t count = 0;
     while (count < unasked_.size() && unasked_[count].end() <= range.end) count++;
     if (count < unasked_.size() && unasked_[count].place.offset < range.end)
@@ -100,33 +95,45 @@ class FileFetcher::Worker {
     return slice;
   }
 
-  Part ask_lender(const Slice& slice, Range range) const {
+  Part ask_lender(const Slice& slice, PackRange range) const {
     return {range,
             all_.loan_.lender->ask(ReadSnapshot{all_.loan_.borrower, slice.file->tail.file.path,
                                                 range.from, static_cast<uint32_t>(range.size())})};
   }
 
   void ask_for(Slice& slice) {
-    std::vector<Range> of_lender = gaps_in(slice.range, slice.chunks);
-    if (helper_ && Clock::now() >= helper_rests_until_ && !slice.chunks.empty() &&
-        of_lender.size() <= kMostGapsInSlice && all_.holds(helper_->is_able)) {
+    std::vector<PackRange> of_lender = gaps_in(slice.range, slice.chunks);
+    if (helper_ && Clock::now() >= helper_rests_until_ && !is_helper_overdue() &&
+        !slice.chunks.empty() && of_lender.size() <= kMostGapsInSlice &&
+        all_.holds(helper_->is_able)) {
       GetChunks request;
       for (const PackedChunk& chunk : slice.chunks) request.hashes.push_back(chunk.hash);
       slice.from_helper = helper_->link->ask(request);
     } else if (slice.range.size() > 0) {
       of_lender = {slice.range};
     }
-    for (const Range range : of_lender) slice.from_lender.push_back(ask_lender(slice, range));
+    for (const PackRange range : of_lender) slice.from_lender.push_back(ask_lender(slice, range));
   }
 
+  bool is_helper_overdue() { return overdue_ && !overdue_->ready_within(0ms); }
+
   template <class R>
-  Result<Body> body_of(Pending<R>& pending, const std::function<bool()>& test) {
+  Pending<R>& wait_for(Pending<R>& pending, const std::function<bool()>& test,
+                       Clock::duration patience) {
     const auto is_worth_waiting = [&] { return all_.holds(test); };
-    return await(pending, is_worth_waiting, all_.stop_.get_token()).body({});
+    return await(pending, is_worth_waiting, all_.stop_.get_token(), patience);
+  }
+
+  Result<Body> helpers_answer(Pending<GetChunks>& pending) {
+    if (!is_helper_overdue()) wait_for(pending, helper_->is_able, kPatienceWithHelper);
+    if (pending.ready_within(0ms)) return pending.body({});
+    overdue_ = std::move(pending);
+    return Error{ETIMEDOUT};
   }
 
   Status receive(Part& part, char* into) {
-    const Result<Body> body = body_of(part.bytes, all_.loan_.is_worth_waiting);
+    const Result<Body> body =
+        wait_for(part.bytes, all_.loan_.is_worth_waiting, kLoanPatience).body({});
     AHEAD_TRY(body);
     const auto bytes = decode<std::string_view>(body->bytes());
     if (!bytes || bytes->size() != part.range.size()) return Error{EPROTO, "a malformed answer"};
@@ -136,7 +143,7 @@ class FileFetcher::Worker {
 
   // Whatever the helper does not give is left as zeros.
   void receive_chunks(Slice& slice, std::span<char> room) {
-    const Result<Body> body = body_of(*slice.from_helper, helper_->is_able);
+    const Result<Body> body = helpers_answer(*slice.from_helper);
     const auto given = body ? decode<std::vector<std::string_view>>(body->bytes()) : std::nullopt;
     char* end = room.data();
     for (size_t i = 0; given && i < std::min(given->size(), slice.chunks.size()); i++) {
@@ -195,7 +202,8 @@ class FileFetcher::Worker {
   FileFetcher& all_;
   const Loan::Helper* const helper_;
   Clock::time_point helper_rests_until_;
-  std::shared_ptr<File> asked_file_;  // of which some slices are yet to be asked for
+  std::optional<Pending<GetChunks>> overdue_;  // the helper is asked for no more until it answers
+  std::shared_ptr<File> asked_file_;           // of which some slices are yet to be asked for
   uint64_t asked_until_ = 0;
   std::span<const PackedChunk> unasked_;
   std::deque<Slice> slices_;

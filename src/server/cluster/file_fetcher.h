@@ -23,6 +23,16 @@ struct Tail {
   uint64_t from = 0;
 };
 
+struct PackRange {
+  uint64_t size() const { return end - from; }
+
+  uint64_t from = 0, end = 0;
+};
+
+// What only the lender can give, of a range with these chunks: each gap in which a chunk would fit,
+// and those at either end, which may be part of one.
+std::vector<PackRange> gaps_in(PackRange range, std::span<const PackedChunk> chunks);
+
 class FileFetcher {
  public:
   // Of the store's `all_bytes`, it is to fetch `lacking_bytes`.

@@ -69,6 +69,17 @@ def test_a_refill_goes_on_where_it_stopped(lab, victim):
     check_has_its_own_copy(lab, content)
 
 
+def test_a_helper_whose_reads_hang_does_not_stop_a_refill(lab):
+    disks = FaultyDisks(lab, of_reads=True)
+    content = store_without_server_3(lab, 80)
+    helper = lab.leader()  # the lender is the other one
+    disks.hang_reads(helper, only=".pack")
+    start(lab, 3)
+    eventually(lambda: "it has caught up, and votes" in log(lab, 3).rpartition("copying the store of server")[2])
+    disks.heal(helper)
+    check_has_its_own_copy(lab, content)
+
+
 def test_both_peers_send_and_each_makes_up_for_the_damage_of_the_other(lab):
     disks = FaultyDisks(lab)
     content = store_without_server_3(lab, 140)
