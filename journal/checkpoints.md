@@ -30,3 +30,5 @@ child that it hears from.
   takes it while the child runs, and a child that already has one takes no second at exec.
 - **What cannot be cloned** (shared memory, local `fcntl` locks, half the cap in size) goes back to the start of its
   system call, and waits at the end of it. The same undo serves both kinds.
+  We overlooked the call's own buffer: a shorter second answer left the end of the wrong one there. A read now keeps what
+  it overwrites, since waiting before the copy would need a second guess. `stat` and `readlink` wait before they copy.

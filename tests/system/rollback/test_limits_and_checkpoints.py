@@ -2,7 +2,7 @@
 import signal
 
 import pytest
-from harness.rigs.guess import guessing_python
+from harness.rigs.guess import after_a_guess, guessing_python
 from harness.stale import NEW, OLD, PAUSE, Stale
 
 WAITED = "a process that cannot be checkpointed"
@@ -38,7 +38,40 @@ for step in [1, -1, 1][:{2 + is_held}]: assert libc.semop(number, struct.pack("H
 pause()
 word = open("header").read().strip()
 print(word, libc.semctl(number, 0, 12)), libc.semctl(number, 0, 0)""")).heal()
-    assert job.output == f"{NEW} {int(is_held)}\n"
+    assert job.output == f"{NEW} {int(is_held)}\n" and WAITED in job.stats["waits"]
+
+
+# Each fills `buffer`, with less after the colleague's change than before.
+FILLS = {
+    "read": "libc.read(file, buffer, 200)",
+    "readv": "libc.readv(pipe[0], struct.pack('PNPN', at, 4, at + 4, 196), 2)",
+    "readlink": "libc.readlink(b'link', buffer, 200)",
+    "stat": "libc.stat(b'gone', buffer)",
+    "statx": "libc.statx(-100, b'gone', 0, 0x7ff, buffer)",
+    "pipe": "libc.read(pipe[0], buffer, 200)",
+    "socket": "libc.recv(far.fileno(), buffer, 200, 0)",
+    "message": "libc.msgrcv(queue, buffer, 200, ctypes.c_long(0), 0), ctypes.memmove(at, at + 8, 200)",
+}
+SENDS = {"pipe": "os.write(pipe[1], text)", "readv": "os.write(pipe[1], text)", "socket": "near.send(text)",
+         "message": "libc.msgsnd(queue, struct.pack('l', 1) + text, len(text), 0)"}
+
+
+@pytest.mark.parametrize("call", FILLS)
+def test_a_call_that_starts_over_leaves_nothing_of_its_wrong_guess_in_the_buffer(lab, call):
+    """P4. The reader has no checkpoints, and the rest of its buffer must stay as it was."""
+    job = after_a_guess(lab, guessing_python(lab, f"""queue = libc.msgget(0, 0o600)
+pipe, (near, far) = os.pipe(), socket.socketpair()
+def reader():
+    file = os.open("name", 0)
+    number = libc.semget(0, 1, 0o600); libc.semop(number, struct.pack("Hhh", 0, 1, 0x1000), 1), libc.semctl(number, 0, 0)
+    at = ctypes.addressof(buffer := ctypes.create_string_buffer(b"." * 300, 300))
+    {"pause()" if call not in SENDS else "print('ready', flush=True)"}
+    {FILLS[call]}, print(buffer.raw.rstrip(b"."))
+child = fork(reader)
+if {call in SENDS}: input(); text = open("name", "rb").read(); {SENDS.get(call, "pass")}
+wait(child), libc.msgctl(queue, 0, 0)"""), "wrong", setup="printf long-and-wrong >name; ln -s long-and-wrong link; : >gone",
+                        change="printf ok >name; ln -sfn ok link; rm gone")
+    assert job.output == ("b''\n" if "stat" in call else "b'ok'\n") and job.stats["wrong_guesses"] > 0
 
 
 @pytest.mark.parametrize("ending", ["os._exit(0)", "os.execv('/bin/true', ['true'])", "os.kill(os.getpid(), 9)"],

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "run/runtime/kernel/guessed_bytes.h"
 #include "run/runtime/kernel/signals.h"
 
 namespace ahead::run {
@@ -80,6 +81,7 @@ bool copy_steadily(void* to, const void* from, std::span<const char> theirs) {
 }  // namespace
 
 long give_bytes(void* place, const void* bytes, size_t size) {
+  GuessedBytes::before_writing({static_cast<char*>(place), size});
   if (program().is_threaded())
     return copy_steadily(place, bytes, {static_cast<char*>(place), size}) ? 0 : -EFAULT;
   return writable_bytes(place, size) == size ? (memcpy(place, bytes, size), 0) : -EFAULT;
@@ -121,6 +123,7 @@ std::optional<std::string_view> readable_text(const char* text) {
 long UserBuffer::fit(uint64_t wanted) {
   wanted = std::min(wanted, bytes_.size());
   if (good_ < wanted) good_ += writable_bytes(bytes_.data() + good_, wanted - good_);
+  GuessedBytes::before_writing(bytes_.first(std::min(wanted, good_)));
   return wanted > 0 && good_ == 0 ? -EFAULT : static_cast<long>(std::min(wanted, good_));
 }
 

@@ -28,6 +28,7 @@
 
 namespace ahead::run {
 
+class GuessedBytes;
 struct Program;
 
 // A thread's registers and signal mask, as the kernel saves them for a signal.
@@ -179,6 +180,7 @@ struct Thread {
   } in_use;
   Need need;
   uint64_t private_state;  // its digest, as `waits_at_end` was set: see await_verdict()
+  GuessedBytes* guessed_bytes;
   Stall stall;
   uint32_t pauses;  // how often this call has started over to let others finish something short
 

@@ -175,6 +175,7 @@ static long run_call(const SyscallArgs& call) {
 
 long dispatch_once(const SyscallArgs& call) {
   thread().was_cut_short = false;
+  thread().guessed_bytes = nullptr;  // this may be the Thread of a child that was killed in a read
   return end_call(call, run_call(call));
 }
 

@@ -6,6 +6,7 @@
 
 #include <cstring>
 
+#include "run/runtime/kernel/guessed_bytes.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/file_ops.h"
@@ -351,14 +352,16 @@ long OwnOps::read(const SyscallArgs& call) const {
   if (has_rare_flags(call)) return transfer_in_kernel(call);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
+  const auto fill = [&](std::span<char> piece, Offset at) {
+    return fill_buffer(piece, [&] { return read_piece(fd, piece, at); });
+  };
   if (is_too_long_to_join(transfer.parts) && is_file(fd)) {
-    return in_pieces(
-        fd, transfer.parts, transfer.offset, kLargestWrite,
-        [&](std::span<char> piece, Offset at, size_t) { return read_piece(fd, piece, at); });
+    return in_pieces(fd, transfer.parts, transfer.offset, kLargestWrite,
+                     [&](std::span<char> piece, Offset at, size_t) { return fill(piece, at); });
   }
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, false, bytes));
-  const long got = read_piece(fd, bytes, transfer.offset);
+  const long got = fill(bytes, transfer.offset);
   if (got > 0) AHEAD_PASS(scatter(bytes.first(got), transfer.parts));
   return got;
 }

@@ -3,6 +3,7 @@
 #include <sys/msg.h>
 #include <sys/sem.h>
 
+#include "run/runtime/kernel/guessed_bytes.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/semaphores.h"
@@ -300,8 +301,11 @@ long sys_msgrcv(const SyscallArgs& call) {
       !program().borrows_memory) {
     Heard heard;
     const Time start = read_clock();
+    const auto receive = [&] {
+      return with_job_lock([&]() REQUIRES_JOB_LOCK { return take_offer(reception, start, heard); });
+    };
     const long got =
-        with_job_lock([&]() REQUIRES_JOB_LOCK { return take_offer(reception, start, heard); });
+        fill_buffer({reception.buffer, sizeof(long) + reception.room}, receive, sizeof(long));
     if (got >= 0) AHEAD_PASS(await_verdict());
     if (got >= 0) program().section = heard.section, program().last_hearer = heard.hearer;
     if (got != kUseMount) return got;

@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "run/runtime/kernel/guessed_bytes.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/open.h"
@@ -39,7 +40,7 @@ bool can_receive(int fd, int flags) {
 }
 
 // Returns the size of a message, even if that is more than fitted.
-long receive(int fd, std::span<char> bytes, int flags) {
+long receive_into(int fd, std::span<char> bytes, int flags) {
   // Unlike read, this waits for bytes even if it has no room for them.
   if (bytes.empty() && is_own(fd, Kind::stream)) return make_pipe_real(fd) ?: kRestart;
   const long first = read_pipe(fd, bytes, flags);
@@ -60,6 +61,10 @@ long receive(int fd, std::span<char> bytes, int flags) {
     done += more;
   }
   return static_cast<long>(done);
+}
+
+long receive(int fd, std::span<char> bytes, int flags) {
+  return fill_buffer(bytes, [&] { return receive_into(fd, bytes, flags); });
 }
 
 // The sender has no name.

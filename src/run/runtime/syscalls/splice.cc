@@ -5,6 +5,7 @@
 
 #include <climits>
 
+#include "run/runtime/kernel/guessed_bytes.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/access.h"
@@ -256,7 +257,7 @@ long sys_vmsplice(int fd, iovec* parts, size_t count, unsigned flags) {
     const size_t good = readable_bytes(bytes.data(), std::min(bytes.size(), kMiB));
     return good > 0 ? write_pipe(fd, bytes.first(good), pipe_flags | kWriteSome) : -EFAULT;
   }
-  const long got = read_pipe(fd, bytes, pipe_flags);
+  const long got = fill_buffer(bytes, [&] { return read_pipe(fd, bytes, pipe_flags); });
   if (got > 0) AHEAD_PASS(scatter(bytes.first(got), {parts, count}));
   return got;
 }

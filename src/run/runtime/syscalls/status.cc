@@ -181,6 +181,7 @@ long read_own_link(const Target& link, Path& text) {
                            : read_own_link(link, text));
   if (link.own_link != Target::OwnLink::none) show_temp_folder(text);
   const size_t size = std::min<size_t>(text.length, buffer.size());
+  AHEAD_PASS(await_verdict());
   return give_bytes(buffer.data(), text.bytes, size) ?: static_cast<long>(size);
 }
 
@@ -272,7 +273,8 @@ long sys_newfstatat(int base, const char* path, struct stat* status, int flags) 
   target.needs_only_status = true;
   AHEAD_PASS(find(base, path, flags, target));
   AHEAD_PASS(get_status(target));
-  return give(status, target.status);
+  // If the call started over and failed, the program would keep the status of a wrong guess.
+  return await_verdict() ?: give(status, target.status);
 }
 
 long sys_statx(int base, const char* path, int flags, unsigned mask, struct statx* status) {
@@ -291,7 +293,7 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
   struct statx answer = to_statx(target.status);
   if (!target.in_share && target.status.st_dev != job().settings.shown_device)
     AHEAD_PASS(add_kernels_extras(target, mask, answer));
-  return give(status, answer);
+  return await_verdict() ?: give(status, answer);
 }
 
 long sys_faccessat2(int base, const char* path, int rights, int flags) {
@@ -320,6 +322,7 @@ long sys_getcwd(char* buffer, size_t size) {
   Path path;
   AHEAD_PASS(show_cwd(path));
   if (path.length >= size) return -ERANGE;
+  AHEAD_PASS(await_verdict());
   return give_bytes(buffer, path.bytes, path.length + 1) ?: path.length + 1;
 }
 
@@ -455,7 +458,7 @@ long sys_statfs(const SyscallArgs& call) {
   if (!writable(answer)) return -EFAULT;
   struct statfs space;
   AHEAD_PASS(describe_share(target, space));
-  return give(answer, space);
+  return await_verdict() ?: give(answer, space);
 }
 
 }  // namespace ahead::run
