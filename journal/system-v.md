@@ -42,6 +42,16 @@ Our first plan watched only the holder. But the daemon acts on the holder's beha
 One case has no true run: a section has passed a message, must then become real, and an outsider has used the semaphore in between. It ends the job with a message, and is the known issue ipc2. It needs the first outsider ever to come within the first such section, since either event ends elision for that set.
 The cure would be to roll both processes back to before the section, but its start may be confirmed by then. To take the real semaphore at the first message instead would show outsiders the holds of wrong guesses.
 
+Trials then found three more ways to end or hang a job, with no outsider at all.
+
+| Fault | Cure |
+|---|---|
+| A process of the job that cannot elide, such as one with threads, waited 250 ms for an open section and then went ahead. If the link was slow, the holder found its semaphore used, and the job ended | It now waits for a section that has passed a message. A call that only looks goes on, and does not count as a use |
+| A holder that computed never noticed that its section was wanted in the kernel | The waiter calls its attention |
+| A request that had to be sent again was retried for ever if a signal was waiting | It is sent with `IPC_NOWAIT` and signals blocked |
+
+For ipc2 we also considered putting the whole section after the outsider's. That is exact only if the outsider has sent nothing under the lock, and a client of the same daemon always has. It was not built.
+
 ## What it gained
 
 | | Before | After | Local |

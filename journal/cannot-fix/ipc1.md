@@ -13,6 +13,9 @@
 
 By 3 and 4 each message between two changes needs the first confirmed before the second is sent. That is a round trip for each file that `fakeroot` installs, which is what running ahead was to remove. A real call at confirmation only, for the last message, would narrow the gap in 4 and not close it, and by 2 it would be a second copy.
 
+Step 4 takes for granted that a change shows as soon as the server has passed it. If the server hid a batch until the job had made its last real call, one more round trip would do for the whole batch.
+But a colleague's reads would have to wait meanwhile, or they could see the pid and miss the change. And the field names the caller, which under `fakeroot` is a command that has long ended when its batch is passed.
+
 A semaphore does have a harmless stand-in, a `semop` that takes and gives back at once. But 3 and 4 hold for it too: made early, it would show the pid and time of a wrong guess.
 
 **Test.** The one in `tests/system/channels/test_system_v.py` that is marked `ipc1`, an expected failure.

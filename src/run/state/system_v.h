@@ -61,7 +61,8 @@ struct SystemVStep {
   // Its taking is undone only if its sending is: the taker has no doubts that the sender lacks.
   bool is_taken_for_good = false;
 
-  // Of a lock: its semaphore, as it was.
+  // Of a lock: whether a message has ever passed under it, and its semaphore as it was.
+  bool has_talked = false;
   pid_t last_pid = 0;
   uint64_t real_calls = 0;
 };

@@ -186,6 +186,14 @@ for end in ends: end.setblocking(False), print(end.connect_ex(small.getsockname(
     assert lab.client("client", "5ms").run(script, timeout=60).output == local(script, lab.scratch).output
 
 
+@pytest.mark.parametrize("program", [
+    "print(listener.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 104)[24:32])",
+    "listener.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1), listener.listen(5);"
+    "print(listener.accept()[0].getsockopt(socket.SOL_TCP, socket.TCP_NODELAY))"], ids=["its length", "a later option"])
+def test_a_queue_with_a_connection_answers_as_the_kernels(lab, program):
+    assert lab.client("client", "5ms").run(python(program), timeout=60).output == local(python(program), lab.scratch).output
+
+
 def with_an_outsider_behind(lab, rest):
     """Runs `rest` once the queue has two connections of the job's, and then an outsider's. Returns the output."""
     job = lab.client("client", "5ms").start(python(f"""(next := socket.create_connection(listener.getsockname())).send(b"second")

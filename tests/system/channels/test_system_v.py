@@ -5,6 +5,7 @@ import shlex
 import signal
 import struct
 import subprocess
+import time
 
 import pytest
 from harness import PYTHON, eventually, local
@@ -156,6 +157,35 @@ print([os.waitpid(child, 0)[1] for child in children])"""))
     assert stale.heal().output == "b'served'\n[0, 0]\n"
 
 
+def test_a_signal_does_not_hold_up_such_a_request(lab):
+    """It comes while the caller waits for its own guess, before it takes the real lock and sends the request again."""
+    stale = Stale(lab, python(f"""taken, tells = os.pipe()
+def receiver(): print("ready"), input(), "{OLD}" in open("header").read() and receive(requests)
+def caller(): os.read(taken, 1), step(-1), send(requests, b"word"), os.mkdir("sent"), step(1)
+signal.signal(signal.SIGUSR1, lambda *_: os.write(tells, b".")), signal.signal(signal.SIGUSR2, lambda *_: None)
+children = [fork(receiver), fork(caller)]; open("{lab.scratch}/pids", "w").write(f"{{os.getpid()}} {{children[1]}}")
+print([os.waitpid(child, 0)[1] for child in children], receive(requests))"""))
+    parent, caller = map(int, (lab.scratch / "pids").read_text().split())
+    os.kill(parent, signal.SIGUSR1), await_rest(stale.job), os.kill(caller, signal.SIGUSR2)
+    assert stale.heal().output == "[0, 0] b'word'\n"
+
+
+@pytest.mark.parametrize("use", ["step(-1), step(1)", f"libc.semctl(lock, 0, {GETVAL})"], ids=["takes it", "looks at it"])
+def test_a_process_with_threads_uses_the_lock_while_its_holder_waits_for_the_link(lab, use):
+    """It cannot elide the lock, and must not count as an outsider who has got in between."""
+    stale = Stale(lab, python(f"""import threading
+def sibling():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    threading.Thread(target=threading.Event().wait, daemon=True).start()
+    open("{lab.scratch}/pid", "w").write(str(os.getpid())), print("ready"), signal.sigwait([signal.SIGUSR1]), {use}
+fork(lambda: serve(lambda text: os.mkdir("served")))
+child = fork(sibling); input(), open("header").read(), print(call(b"word")[-1], os.waitpid(child, 0)[1])"""), change=":")
+    os.kill(int((lab.scratch / "pid").read_text()), signal.SIGUSR1)
+    time.sleep(0.6)  # to outlast kPatienceWithSection
+    stale.office.link("--heal")
+    assert stale.job.finish().output == "b'1 word' 0\n"
+
+
 @pytest.mark.known_bug("ipc1")
 def test_an_outsider_sees_who_has_last_sent_a_message(lab):
     job = lab.client("client", "20ms").start(python("""fork(serve), call(b"word"), print(requests, os.getpid()), input()"""),
@@ -200,6 +230,12 @@ print(receive(requests, flags=0o4000))""",
 signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05), print(receive(requests)), signal.setitimer(signal.ITIMER_REAL, 0)""",
     "holder dies": """for end in [lambda: os._exit(0), lambda: os.kill(os.getpid(), 9)]:
     os.waitpid(fork(lambda: (os.utime("."), step(-1), end())), 0), step(-1), step(1), print(libc.semctl(lock, 0, 12))""",
+    "holder computes": """told = []; signal.signal(signal.SIGUSR1, lambda *_: told.append(1))
+def holder():
+    step(-1), send(requests, b"word")
+    while not told: pass
+    step(1)
+child = fork(holder); receive(requests), print(libc.semctl(lock, 0, 12)), os.kill(child, signal.SIGUSR1), print(os.wait()[1])""",
     "keys": """key = 0x41480000 + os.getpid(); os.utime(".")
 print(checked(libc.msgget(key, 0)), (made := libc.msgget(key, 0o1600)) == libc.msgget(key, 0o1600) == libc.msgget(key, 0))
 print(checked(libc.msgget(key, 0o3600)), libc.msgctl(made, 0, 0))""",

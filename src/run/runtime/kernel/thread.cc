@@ -130,6 +130,7 @@ extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
     heed_reminder();
   keep_to_the_cap();
   attend();
+  leave_section_if_wanted();
   // A call such as sigsuspend may still have its own mask in the place of the program's.
   if (!thread().mask_after_handler) set_program_mask(apparent_mask());
   settle_shared_memory();

@@ -77,6 +77,9 @@ long sys_execveat(int base, const char* path, const char* const* arguments,
 // open for writing through some mount of the share.
 void stop_writing_mounts();
 
+// In syscalls/semaphores.cc. At a reminder, since the holder of an elided lock may make no calls.
+void leave_section_if_wanted();
+
 // In syscalls/filter.cc. For a process that a rollback has brought back, whose processor time the
 // kernel starts at zero. No other needs the trap, and ABC, the logic optimiser, times every step.
 void trap_processor_clocks();

@@ -145,7 +145,8 @@ long send_in_job(const SyscallArgs& call) {
 }
 
 // Makes that call, which sends if `which` is 0 and otherwise receives.
-long use_real_queue(const SyscallArgs& call, int which) {
+long use_real_queue(const SyscallArgs& call, int which,
+                    long (*make)(const SyscallArgs&) = call_outside) {
   const auto on_queue = [&](auto note) {
     const JobLock lock;
     SystemVObject* queue =
@@ -153,7 +154,7 @@ long use_real_queue(const SyscallArgs& call, int which) {
     if (queue) note(*queue), queue->changes.notify();
   };
   if (which == 0) on_queue([](SystemVObject& queue) { queue.last_caller = program().real_pid; });
-  const long result = call_outside(call);
+  const long result = make(call);
   if (result >= 0)
     on_queue([&](SystemVObject& queue) REQUIRES_JOB_LOCK { note_real_use(queue, which); });
   return result;
@@ -268,10 +269,11 @@ long settle_request() {
 void send_request_by_kernel(Position id) {
   SystemVStep* request;
   if (const JobLock lock; !(request = job().system_v.find_step(id))) return;
-  const SyscallArgs call =
-      syscall_args(SYS_msgsnd, request->object->id, request->message(), request->text_size(), 0);
+  const SyscallArgs call = syscall_args(SYS_msgsnd, request->object->id, request->message(),
+                                        request->text_size(), IPC_NOWAIT);
   // Its msgsnd has returned long ago, so a signal must wait. It fails only if the queue has gone.
-  for (long sent = kRestart; sent == kRestart || sent == -EINTR;) sent = use_real_queue(call, 0);
+  constexpr timespec kPause = to_span(kMillisecond);
+  while (use_real_queue(call, 0, call_now) == -EAGAIN) sys(SYS_nanosleep, &kPause, 0);
   end_offer(*request);
 }
 

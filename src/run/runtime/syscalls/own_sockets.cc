@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/open.h"
+#include "run/runtime/syscalls/own_connections.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/transfers.h"
@@ -202,10 +203,13 @@ long get_own_option(const SyscallArgs& call) {
     return give_option(call, ucred{pair->creator, static_cast<uid_t>(sys(SYS_geteuid)),
                                    static_cast<gid_t>(sys(SYS_getegid))});
   if (!own_socket(fd)) return own_pipe(fd) ? -ENOTSOCK : kUseMount;
-  if (own_pipe(fd)->kind == Kind::listener) return kUseMount;
+  // For a listener that tells the length of its queue.
+  const bool asks_info = level == SOL_TCP && name == TCP_INFO;
+  if (is_own_listener(fd))
+    return asks_info && has_queued_connection(fd) ? make_pipe_real(fd) ?: kRestart : kUseMount;
   // The kernel does not know how many bytes a connection has carried.
   const bool is_connection = own_pipe(fd)->is_connection();
-  if (is_leaving_connection(fd) || (is_connection && level == SOL_TCP && name == TCP_INFO))
+  if (is_leaving_connection(fd) || (is_connection && asks_info))
     return make_pipe_real(fd) ?: kRestart;
   // A program asks after each connect that does not block.
   if (is_connection && level == SOL_SOCKET && name == SO_ERROR) return give_option(call, 0);

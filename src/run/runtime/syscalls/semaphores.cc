@@ -3,6 +3,8 @@
 #include <sys/sem.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/syscalls/messages.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/local.h"
@@ -13,7 +15,7 @@ namespace {
 using Kind = SystemVObject::Kind;
 
 constexpr char kReason[] = "a semaphore";
-// For a call of the kernel's, which then goes on as an outsider's would.
+// For a call of the kernel's, which then goes first, if the section could have come after it.
 constexpr Time kPatienceWithSection = 250 * kMillisecond;
 
 // Only a set of one semaphore is elided.
@@ -125,27 +127,37 @@ long take_from_kernel() {
   return end_section(*lock), 0;
 }
 
+// The holder may be computing, and then makes no call at which it would notice.
+long need_real_section(SystemVStep& lock) REQUIRES_JOB_LOCK {
+  lock.needs_kernel = true;
+  Process* holder = job().processes.find(lock.maker);
+  if (holder && lock.has_talked) call_attention(*holder);
+  need_progress(kReason, lock.object->changes);
+  thread().need.is_brief = true;
+  return kAgain;
+}
+
 // Makes a call of the kernel's, once the elided sections of its set have ended for good.
 long pass_after_sections(const SyscallArgs& call) {
   AHEAD_PASS(leave_section());
   AHEAD_PASS(wait_until_committed(kReason));
   const Time end = read_clock() + kPatienceWithSection;
+  const int command = static_cast<int>(call.arguments[2]);
+  const bool changes_value = call.number != SYS_semctl || command == SETVAL || command == SETALL;
   SystemVObject* set = nullptr;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     set = job().system_v.find_any(Kind::semaphores, static_cast<int>(call.arguments[0]));
     SystemVStep* last = set ? last_section_of(*set) : nullptr;
-    if (last && last->is_open() && read_clock() < end)
-      return last->needs_kernel = true, need_progress_or_pause(kReason);
+    if (last && last->is_open() && (read_clock() < end || (changes_value && last->has_talked)))
+      return need_real_section(*last);
     // A rollback could put its holder back into a section that has ended. No more begin meanwhile.
     if (last && !last->is_open() && last->description->released.at() > job().journal.released)
       return last->needs_kernel = true, need_progress(kReason);
-    if (set) set->real_calls++;
+    if (set && changes_value) set->real_calls++;
     return 0;
   }));
   const long result = call_outside(call);
-  const int command = static_cast<int>(call.arguments[2]);
-  const bool names_caller = call.number != SYS_semctl || command == SETVAL || command == SETALL;
-  if (const JobLock lock; set && names_caller && result >= 0)
+  if (const JobLock lock; set && changes_value && result >= 0)
     set->last_caller = program().real_pid, note_real_use(*set, 0);
   return result;
 }
@@ -194,11 +206,7 @@ long leave_section() {
                                : with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
                                    SystemVStep* lock;
                                    AHEAD_PASS(find_open_section(section.id, lock));
-                                   if (!lock) return 0;
-                                   lock->needs_kernel = true;
-                                   need_progress(kReason, lock->object->changes);
-                                   thread().need.is_brief = true;
-                                   return kAgain;
+                                   return lock ? need_real_section(*lock) : 0;
                                  }));
   AHEAD_PASS(await_verdict());
   program().section = {};
@@ -210,6 +218,13 @@ bool is_section_wanted_in_kernel() {
          job().system_v.find_step(program().section.id)->needs_kernel;
 }
 
+void leave_section_if_wanted() {
+  if (!program().section.has_talked) return;
+  if (const JobLock lock; !is_section_wanted_in_kernel()) return;
+  block_signals();
+  retry_on_restart(leave_section);
+}
+
 long join_section_of(const SystemVStep& offer, ElidedSection& joined) {
   const ElidedSection mine = program().section;
   SystemVStep *ours, *theirs;
@@ -219,6 +234,7 @@ long join_section_of(const SystemVStep& offer, ElidedSection& joined) {
   if ((ours && theirs && ours != theirs) || !acts_only_by_calls()) return kUseMount;
   const bool are_both_in = ours && theirs && mine.has_talked && offer.sender_has_talked;
   if (!are_both_in && !is_untouched(ours ? *ours : *theirs)) return kUseMount;
+  (ours ? ours : theirs)->has_talked = true;
   joined = {ours ? mine.id : offer.section, mine.is_holder, true, mine.request};
   return 0;
 }

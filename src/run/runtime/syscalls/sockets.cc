@@ -188,8 +188,11 @@ long sys_setsockopt(const SyscallArgs& call) {
   limit_socket(fd, freedom);
   const bool leaves_it_ours = freedom == TcpSocket::Freedom::imitation;
   if (freedom != TcpSocket::Freedom::none && is_unseen_description(fd)) return call_now(call);
+  // A connection has the options that its listener had when it was made, so it must be made for
+  // good.
   if (is_own_listener(fd))
-    return leaves_it_ours ? pass(call, "", "a socket") : leave_to_kernel(call);
+    return leaves_it_ours && !has_queued_connection(fd) ? pass(call, "", "a socket")
+                                                        : leave_to_kernel(call);
   const bool is_connection = own_pipe(fd) && own_pipe(fd)->is_connection();
   const long own = is_connection && !leaves_it_ours ? kUseMount : set_own_option(call);
   if (own != kUseMount) return own;
