@@ -30,6 +30,12 @@ has seen what followed the `close`. That is a refusal which changes nothing, and
   But that is another mount than the one on which the file was opened, and on Linux a descriptor answers to its own. So the job's writes go on, and its next `open` gets `EROFS`.
   A write that needs the kernel, as to a locked or mapped file, can only go through the new mount. It gets `ENOTCONN`, which is what every plain program's does after a restart.
 
+**Two more, found by reading and then shown.**
+
+- The supervisor opened the real file by the mount's path, so not while another mount covered it. Once the cover was gone a remount succeeded, and a `write` gave `EROFS`. It now starts from the descriptor that it holds of the main mount.
+  It holds none of a bind mount, since no automounter could then remove one while any job ran. That remount still succeeds, but no `write` looks at its mount's options any more, so the file stays writable.
+- Until a job had rejoined a new daemon, it took the new mount for a stranger's, and its `mkdir` passed though that mount was read-only. It now takes its options from a mount of our type that stands where its own stood.
+
 **Wrong guesses of ours.** At first the writer opened the real file itself. A paused daemon then stopped a job that could have run ahead, and only `SIGKILL` ends a wait for FUSE.
 With one name for all jobs, a killed job did not end either, since its look-up waited uninterruptibly for another job's. And we forgot a file that is handed to a plain program,
 which changes its kind without being closed, and kept the mount busy until its process ended.

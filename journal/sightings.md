@@ -37,5 +37,3 @@ None of these has a test. The bugs that we can show are in [the known issues](..
 - Once, on overloaded cores, an audit of two groups ended with servers that were not all back within 120 s.
 - Once, at a load of 250 and with process ids nearly used up, a job's `fchmod` of an inherited file gave `ENOTCONN` after its daemon was killed and started again (`test_a_change_waits_while_there_is_no_daemon`). It passed in 143 further runs.
 - Once in some 640 promotions, a standby's first server fell silent just after it was promoted: see [the standby](standby.md#seen-once).
-- A job cannot keep a mount busy while another covers it. If the cover is then removed, a remount succeeds, and the job's `write` gives `EROFS`. That is from reading the code.
-- Between a new daemon's mount and a job's rejoining it, the job's changes by path count as made through the former mount, though the new one may be read-only already. That is from reading the code.

@@ -167,6 +167,17 @@ def test_a_job_that_writes_through_a_bind_mount_of_one_file_keeps_it_busy(lab):
                           "echo text >&3; exec 3>&-; cat file") == "busy\ntext\n"
 
 
+@pytest.mark.parametrize("cover", ["-t tmpfs cover", "--bind -o ro $SHARE"], ids=["by another", "by itself"])
+def test_a_mount_is_busy_for_a_file_that_was_opened_while_it_was_covered(lab, cover):
+    change = "umount $SHARE; mount -i -o remount,bind,ro $SHARE 2>/dev/null || echo busy"
+    assert compare_across(lab, ":", f"setpriv mount {cover} $SHARE; exec 3>file", change, "echo text >&3; cat file") == "busy\ntext\n"
+
+
+def test_a_file_that_was_opened_through_a_covered_bind_mount_stays_writable(lab):
+    assert compare_across(lab, ALIAS, "cd $L/alias; setpriv mount -t tmpfs cover $L/alias; exec 3>file",
+                          "umount $L/alias; mount -i -o remount,bind,ro $L/alias 2>/dev/null || :", "echo text >&3; cat file") == "text\n"
+
+
 def test_a_mapping_keeps_its_mount_busy_after_its_descriptor_is_closed(lab):
     client, alias = lab.client("client", "4ms"), f"{lab.scratch}/alias"
     program = script_file(lab, f"""import ctypes, os
@@ -221,6 +232,28 @@ def test_a_file_of_the_former_mount_stays_writable_if_the_new_one_is_made_read_o
     job.tell()
     assert "other: Read-only file system" in job.finish().output
     assert (client.mount / "file").read_text() == "text\n"
+
+
+def test_a_job_heeds_a_new_daemons_read_only_mount_even_before_it_rejoins(lab):
+    client = lab.client("client", "4ms")
+    program = script_file(lab, f"""import os
+file = os.open("file", os.O_WRONLY | os.O_CREAT)
+os.listdir(), os.write(1, b"open\\n"), os.read(0, 1)
+os.write(file, b"text")
+try:
+    os.mkdir("{client.mount}/folder")
+except OSError as error:
+    print(error.strerror)""")
+    job = client.start(f"exec {PYTHON} {program}", stdin=subprocess.PIPE)
+    assert job.read_line() == "open\n"
+    os.kill(supervisor := supervisor_of(job), signal.SIGSTOP)
+    client.daemon("stop")
+    client.daemon("start")
+    local(f"mount -i -o remount,bind,ro {client.mount}")
+    job.tell(), await_rest(job, spinning=1)  # the supervisor is not asleep
+    os.kill(supervisor, signal.SIGCONT)
+    assert job.finish().output == "Read-only file system\n"
+    assert client.plain("ls; cat file").output == "file\ntext"
 
 
 def test_an_open_for_writing_waits_for_a_paused_daemon_and_so_meets_a_remount(lab):

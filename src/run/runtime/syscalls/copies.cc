@@ -11,7 +11,6 @@
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/inherited.h"
-#include "run/runtime/vfs/mounts.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/streams.h"
 
@@ -128,9 +127,6 @@ long prepare_copy_to(int fd, bool may_block) {
 }
 
 long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, const char* reason) {
-  if (const Descriptor& file = descriptor(to);
-      file.kind == Kind::share && file.may_write() && refuses_open_writers(file.mount))
-    return -EROFS;
   if (call.number == SYS_sendfile || !call.arguments[3]) AHEAD_PASS(give_offset_to_kernel(to));
   AHEAD_PASS(prepare_to_splice_from(static_cast<int>(call.arguments[call.number == SYS_sendfile])));
   AHEAD_PASS(prepare_copy_to(to, call.number != SYS_copy_file_range));

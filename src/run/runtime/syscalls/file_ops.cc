@@ -151,14 +151,12 @@ class ShareOps final : public SeekableOps {
 
   long store(int fd, std::span<const char> bytes, Offset offset) const override {
     Descriptor& file = descriptor(fd);
-    if (refuses_open_writers(file.mount)) return -EROFS;
     if (!is_written_on_mount(file) && !holds_local_locks())
       return write_share(file, bytes.first(std::min(bytes.size(), kLargestWrite)), offset);
     return write_on_mount(fd, bytes, offset);
   }
 
   long resize(int fd, uint64_t size) const override {
-    if (refuses_open_writers(descriptor(fd).mount)) return -EROFS;
     return change_bytes(syscall_args(SYS_ftruncate, fd, size),
                         {.verb = Verb::resize, .ino = descriptor(fd).ino, .offset = size});
   }
@@ -166,7 +164,6 @@ class ShareOps final : public SeekableOps {
   long allocate(int fd, int mode, uint64_t offset, uint64_t length) const override {
     const SyscallArgs call = syscall_args(SYS_fallocate, fd, mode, offset, length);
     const Descriptor& file = descriptor(fd);
-    if (refuses_open_writers(file.mount)) return -EROFS;
     const uint64_t start = offset, end = start + length;
     if (mode == (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE)) {
       return change_bytes(

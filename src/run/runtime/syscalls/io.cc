@@ -27,7 +27,6 @@
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/inherited.h"
-#include "run/runtime/vfs/mounts.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/streams.h"
 #include "wire/local/listing_order.h"
@@ -50,8 +49,6 @@ long transfer_in_kernel(SyscallArgs call) {
   if (own_pipe(fd)) return make_pipe_real(fd) ?: kRestart;
   if (call.number == SYS_pwritev2) {
     if (!descriptor(fd).may_write()) return -EBADF;
-    if (descriptor(fd).kind == Kind::share && refuses_open_writers(descriptor(fd).mount))
-      return -EROFS;
     if (appends_unknown_to_kernel(fd) && !(call.arguments[5] & kNoAppend))
       call.arguments[5] |= RWF_APPEND;
   }

@@ -148,7 +148,6 @@ long splice_to_inherited(int pipe, int fd, int64_t* offset, size_t count) {
 long splice_to_share(int pipe, int fd, int64_t* offset, size_t count) {
   if (offset && !writable(offset)) return -EFAULT;
   if (!is_file(fd)) return splice_to_inherited(pipe, fd, offset, count);
-  if (refuses_open_writers(descriptor(fd).mount)) return -EROFS;
   AHEAD_PASS(before_kernel_uses(descriptor(fd)));
   Description* const shared = descriptor(fd).shared;
   if (offset || !shared) return splice_and_save(pipe, fd, offset, count);

@@ -5,9 +5,13 @@
 
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/local.h"
+#include "wire/protocol/local.h"
 
 namespace ahead::run {
 namespace {
+
+// Among the options of mount 0: they are a new daemon's, which the job has yet to rejoin.
+constexpr uint8_t kIsOfNextDaemon = 0x80;
 
 std::string_view take_until(std::string_view& text, char separator) {
   const std::string_view taken = text.substr(0, text.find(separator));
@@ -26,6 +30,8 @@ struct Line {
     escaped_point = take_until(text, ' ');
     // The mount's own options come next, and those that all mounts of the file system share last.
     own = take_until(text, ' '), shared = text.substr(text.rfind(' ') + 1);
+    for (std::string_view word; !text.empty() && word != "-";) word = take_until(text, ' ');
+    type = take_until(text, ' ');
     if (own.starts_with("ro") || shared.starts_with("ro")) options |= ShareMount::kReadOnly;
     if (own.find(",noexec") != own.npos) options |= ShareMount::kNoExec;
     if (own.find(",nosymfollow") != own.npos) options |= ShareMount::kNoSymFollow;
@@ -62,7 +68,7 @@ struct Line {
   }
 
   uint64_t id, parent, device;
-  std::string_view escaped_point, own, shared;
+  std::string_view escaped_point, own, shared, type;
   uint8_t options = 0;
 };
 
@@ -105,19 +111,24 @@ class MountTable {
 };
 
 // One that has been detached is no longer listed, but may still be in use. If another comes to its
-// point, as an automounter's do again and again, it stands for that one.
+// point, as an automounter's do again and again, it stands for that one. So does mount 0 for a new
+// daemon's, from before the job has rejoined that.
 void adopt_options(const MountTable& table, ShareMount& mount) REQUIRES_JOB_LOCK {
-  std::optional<Line> same, successor;
+  std::optional<Line> same, successor, next_daemons;
   Path point;
   table.for_each([&](const Line& share) {
-    if (share.device != job().settings.device) return;
+    const bool is_ours = share.device == job().settings.device;
+    if (!is_ours && share.type != kMountType) return;
     share.get_point(point);
-    if (share.id == mount.kernel_id) same = share;
-    if (mount.point == point.text()) successor = share;
+    if (is_ours && share.id == mount.kernel_id) same = share;
+    if (mount.point == point.text()) (is_ours ? successor : next_daemons) = share;
   });
   if (const std::optional<Line> line = same ? same : successor) {
     mount.kernel_id = line->id, mount.options = line->options;
     mount.statfs_flags = line->statfs_flags();
+  } else if (next_daemons && &mount == &job().mounts[{}]) {
+    mount.options = next_daemons->options | kIsOfNextDaemon;
+    mount.statfs_flags = next_daemons->statfs_flags();
   }
 }
 
@@ -250,6 +261,14 @@ Ino root_of(ShareMount::Id mount) { return job().mounts[mount].root; }
 bool has_option(ShareMount::Id mount, ShareMount::Option option) {
   notice_mounts();
   return job().mounts[mount].options & option;
+}
+
+long as_of_former_mount(long result) {
+  if (result != -EROFS) return result;
+  notice_mounts();
+  // The options lose the mark only once the restart has been counted, so they are read first.
+  const bool is_former = job().mounts[{}].options & kIsOfNextDaemon || job().daemon.restarts > 0;
+  return is_former ? -ENOTCONN : result;
 }
 
 ShareMount::Id mount_holding(std::string_view path, uint64_t kernel_id) {

@@ -19,16 +19,10 @@ std::string_view point_of(ShareMount::Id mount);
 Ino root_of(ShareMount::Id mount);
 bool has_option(ShareMount::Id mount, ShareMount::Option option);
 inline bool is_read_only(ShareMount::Id mount) { return has_option(mount, ShareMount::kReadOnly); }
-// For a descriptor that is open for writing. A mount becomes read-only under one only if that was
-// opened on the mount of a former daemon, and Linux goes by the mount on which a file was opened.
-inline bool refuses_open_writers(ShareMount::Id mount) {
-  return is_read_only(mount) && job().daemon.restarts == 0;
-}
-// For the error of opening such a file again, which only the new mount can do. It is then as dead
-// as a plain program's.
-inline long as_of_former_mount(long result) {
-  return result == -EROFS && job().daemon.restarts > 0 ? -ENOTCONN : result;
-}
+// A descriptor that is open for writing stays writable, as on Linux, though a new daemon's mount
+// may be read-only. This is for the error of opening such a file again, which only the new mount
+// can do. It is then as dead as a plain program's.
+long as_of_former_mount(long result);
 // The mount with this id, or else the newest that holds an absolute path without links or dots.
 ShareMount::Id mount_holding(std::string_view path, uint64_t kernel_id);
 // The mount at such a path, whose top is `root`. It may have been made after the job started.
