@@ -54,6 +54,17 @@ Status include_in_standby(const Arguments& arguments) {
   return {};
 }
 
+Status check_is_not_scratch(const Arguments& arguments, VolumeId volume) {
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto table = read_volume_table(arguments, **link);
+  AHEAD_TRY(table);
+  if (!table->sites || std::ranges::count(table->sites->scratch, volume, &ScratchVolume::id) == 0)
+    return {};
+  return Error{EPERM,
+               "a promotion would empty that scratch volume: run `ahead standby include` first"};
+}
+
 Status make_scratch_volumes_again(const Arguments& arguments) {
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);

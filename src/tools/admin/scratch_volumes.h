@@ -9,6 +9,7 @@ namespace ahead::tools {
 // its schedules.
 Status exclude_from_standby(const Arguments& arguments);
 Status include_in_standby(const Arguments& arguments);
+Status check_is_not_scratch(const Arguments& arguments, VolumeId volume);
 
 // On a site that has been promoted. It is safe to repeat.
 Status make_scratch_volumes_again(const Arguments& arguments);

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "fs/rules.h"
 #include "tools/admin/commands.h"
+#include "tools/admin/scratch_volumes.h"
 #include "tools/control/cluster_folder.h"
 #include "tools/control/cuts.h"
 #include "tools/control/rollback.h"
@@ -134,6 +135,7 @@ Status lock(const Arguments& arguments) {
                  check_is_unlocked(*found).error().message + ", and no lock can be shortened"};
   if ((*servers)->welcome().version < kSnapshotLocksVersion)
     return Error{EPROTONOSUPPORT, "upgrade every server first"};
+  AHEAD_TRY(check_is_not_scratch(arguments, volume_of(root_at(**servers))));
   AHEAD_TRY((*servers)->ask(LockSnapshot{root_at(**servers), found->id, until}));
   std::cout << "Nobody can delete " << found->name << ", or its volume, until "
             << format_moment(until) << ".\n";

@@ -249,6 +249,14 @@ void find_names(LostPaths& paths, const VolumeTable& table, Caller& caller) {
   }
 }
 
+// A server sends only what Losses has room for.
+bool may_have_more(const SiteStatus& status) {
+  Losses with_another{.paths = status.lost_paths};
+  with_another.paths.emplace_back(3 * kMaxPath, '~');  // a volume's path, one in it, and a name
+  tidy(with_another);
+  return with_another.has_more;
+}
+
 Status lost(const Arguments& arguments) {
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
@@ -275,6 +283,8 @@ Status lost(const Arguments& arguments) {
   for (const auto& [number, address, status] : site->servers) {
     if (!status)
       incomplete += concat("Server ", number, " does not answer, and may know of more.\n");
+    if (status && may_have_more(*status))
+      incomplete += concat("Server ", number, " may have had more than is listed.\n");
     for (const std::string& path : status ? status->lost_paths : std::vector<std::string>())
       paths[path];
   }
@@ -285,6 +295,10 @@ Status lost(const Arguments& arguments) {
   for (const auto& [number, address, status] : returned->servers) {
     if (!status || status->exported_to.empty()) continue;
     for (const std::string& path : status->lost_paths) paths[path];
+    if (may_have_more(*status)) {
+      incomplete += concat("Server ", number, " may have more than is listed: see its ",
+                           status->exported_to, "/list.\n");
+    }
     exports += concat("Server ", number, " at ", address, " has the old site's files in ",
                       status->exported_to, ".\n");
   }

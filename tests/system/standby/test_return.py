@@ -23,6 +23,11 @@ def exported(lab):
             for path in top.rglob("*") if path.is_file()}
 
 
+def lists_of(lab):
+    return {line.split("\t")[0]: line.split("\t")[1:] for path in lab.folder.glob("server-*/data/lost-*/list")
+            for line in path.read_text().splitlines()}
+
+
 def lose_some_writes(lab, action="stop"):
     """Many small appends make the old site merge the patches that the log's last block had at the cut."""
     two_volumes(lab)
@@ -59,8 +64,7 @@ def test_the_old_site_exports_what_only_it_had_and_goes_on_from_its_own_stores(l
     assert named_as_lost(lab) == {"/a/log", "/b/changed", "/b/removed", "/b/moved", "/b/new\\012line", "/top/deep",
                                   "/top/deep/sparse", "/top/link"}
     assert "lost-in-promotion-1" in standby(lab, "lost").output
-    listed = {line.split("\t")[0]: line.split("\t")[1:] for path in lab.folder.glob("server-*/data/lost-*/list")
-              for line in path.read_text().splitlines()}
+    listed = lists_of(lab)
     assert listed["/b/removed"] == ["removed"] and listed["/top/link"][::3] == ["symlink", "/etc"]
     later.plain("echo 41 >>a/log"), sync(later)
     assert own_stores(lab) == {0, 1, 2}
@@ -118,6 +122,53 @@ def test_a_volume_that_was_made_after_the_cut_is_exported_whole(lab):
     assert exported(lab) == {"young/file": b"lost\n"}
     standby(lab, "promote")
     assert lab.client("last").plain("ls; cat other/file").output == "other\nnew\n"
+
+
+def come_back_after(lab, office, script):
+    """Loses what that does, with its receipts. Returns the lines of the old site's lists, by path."""
+    sync(office)
+    lab.site("main", "cut")
+    office.plain(script)
+    office.daemon("kill"), (office.folder / "state/receipts").unlink()
+    lab.site("main", "kill")
+    standby(lab, "promote --old-site-is-off")
+    lab.site("main", "heal"), lab.site("main", "follow")
+    return lists_of(lab)
+
+
+def test_files_whose_paths_are_too_long_are_exported_by_their_inodes(lab):
+    office = lab.client("office")
+    down = "for i in $(seq {}); do mkdir -p " + "x" * 200 + "; cd -P x*; done; "
+    office.plain(down.format(25) + "echo old >changed")
+    listed = come_back_after(lab, office, down.format(20) + f"echo long >{'n' * 60}; " + down.format(5) +
+                             "echo lost >>changed; echo made >made")
+    files = exported(lab)
+    assert sorted(files.values()) == [b"long\n", b"made\n", b"old\nlost\n"] and own_stores(lab) == {0}
+    assert {"/" + name for name in files} == {path if len(line) == 3 else line[3] for path, line in listed.items()}
+
+
+def test_a_file_that_cannot_be_exported_whole_is_not_left_in_part(lab):
+    """Ext4 has no file of that size."""
+    listed = come_back_after(lab, lab.client("office"), "echo start >huge; truncate -s 100T huge")
+    sizes = [path.stat().st_size for path in lab.folder.glob("server-1/data/lost-in-promotion-1/files/huge")]
+    assert (listed["/huge"][0], sizes) in [("unknown", []), ("file", [100 << 40])]
+    assert sizes or list(lab.folder.glob("server-1/data/set-aside-*/CURRENT"))
+
+
+def test_the_snapshot_that_a_lost_rollback_took_is_named(lab):
+    office = lab.client("office")
+    ahead(f"snapshot create {lab.folder} / early")
+    listed = come_back_after(lab, office, f"echo lost >file; sync file; {BIN}/ahead snapshot rollback {lab.folder} / early")
+    late = [path for path, line in listed.items() if line == ["snapshot"] and "early" not in path]
+    assert [path.rpartition(".")[0] for path in late] == ["/.snapshot/before-rollback"] and late[0] in named_as_lost(lab)
+
+
+def test_lost_says_so_if_the_old_site_has_more_than_it_lists(lab):
+    office = lab.client("office")
+    folder = "/".join(["x" * 250] * 12)
+    office.plain(f"mkdir -p {folder}")
+    assert len(come_back_after(lab, office, f"cd {folder}; touch $(seq 100)")) == 100
+    assert len(named_as_lost(lab)) < 100 and "more than is listed" in standby(lab, "lost").output
 
 
 def test_locks_reservations_and_rollbacks_are_carried_and_a_lost_locked_snapshot_is_kept(lab):

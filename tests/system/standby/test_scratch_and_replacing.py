@@ -51,6 +51,15 @@ def test_a_scratch_volume_can_be_held_again(lab, how):
     assert lose_main_site(lab).plain("cat b/file").output == "kept\n"
 
 
+def test_no_snapshot_is_locked_in_a_volume_that_a_promotion_would_empty(lab):
+    two_volumes(lab)
+    standby(lab, "exclude b")
+    ahead(f"snapshot create {lab.folder} b kept")
+    lock = f"snapshot lock {lab.folder} b kept --for 1d"
+    assert "standby include" in ahead(lock, status=1).errors
+    standby(lab, "include b"), ahead(lock)
+
+
 @pytest.mark.lab(servers=3, groups=1)
 def test_a_server_of_the_standby_is_replaced_at_another_address_and_founds_the_new_site(lab):
     two_volumes(lab)

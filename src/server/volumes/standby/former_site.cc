@@ -163,10 +163,14 @@ Result<WayBack> FormerSite::read_out(const Store& store, const ReadOldLog& log,
     lost.add_unknown(top, concat(store.folder(), " has been set aside: ", added.error().message));
     return added.error();
   }
+  Status may_go_back;
   for (const VolumeSnapshot& one : list_snapshots(state).snapshots) {
-    if (one.is_locked() && one.taken >= promotion.cut_at && store.applied() > cut)
-      return Error{EPERM, "the new site may lack its locked snapshot " + one.name};
+    if (one.taken < promotion.cut_at || store.applied() <= cut) continue;
+    if (!promotion.is_whole) lost.add_snapshot(top, one.name);
+    if (one.is_locked())
+      may_go_back = Error{EPERM, "the new site may lack its locked snapshot " + one.name};
   }
+  AHEAD_TRY(may_go_back);
   way.is_of_use &= !entries->has_deleted_snapshot;
   if (store.applied() > cut) way.keys.assign(entries->keys.begin(), entries->keys.end());
   if (store.applied() > cut) way.keys.emplace_back(lineage_key());

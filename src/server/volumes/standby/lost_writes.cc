@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 
+#include <climits>
+
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/printable.h"
 #include "fs/content/walk.h"
 #include "server/cluster/checksum.h"
 #include "server/sequencer/change.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::server::volumes::standby {
 namespace {
@@ -35,6 +38,8 @@ Status note_entry(std::string_view encoded, LostEntries& lost) {
   }
   return lost.keys.size() > kMostKeys ? Error{EFBIG, "too much has changed"} : Status();
 }
+
+std::string path_by_inode(Ino ino) { return concat("/", kByInodeFolder, "/", uint64_t(ino)); }
 
 Status write_file(const State& state, const Inode& inode, const std::string& path) {
   const std::string folder = path.substr(0, path.rfind('/'));
@@ -91,14 +96,19 @@ Result<Losses> LostWrites::load(const std::string& data, SiteNumber site) {
 
 Status LostWrites::add(const State& state, const std::string& top, const LostEntries& entries) {
   Paths paths(state, top);
+  // What has been removed has no path, but neither has what lies too deep.
   for (const Paths::Place& place : entries.names) {
-    const auto path = in_snapshot(place.first) ? std::nullopt : paths.of(place);
+    if (in_snapshot(place.first)) continue;
     const auto name = state.get(name_key(place.first, place.second));
-    if (path) AHEAD_TRY(add_path(state, *path, name ? name->ino : Ino::none));
+    const Ino ino = name ? name->ino : Ino::none;
+    if (const auto path = paths.of(place); path || name)
+      AHEAD_TRY(add_path(state, path.value_or(path_by_inode(ino)), ino));
   }
   for (const Ino ino : entries.inodes) {
-    const auto path = in_snapshot(ino) ? std::nullopt : paths.of(ino);
-    if (path && !lines_.contains(*path)) AHEAD_TRY(add_path(state, *path, ino));
+    const auto row = in_snapshot(ino) ? std::nullopt : state.get(inode_key(ino));
+    if (!row || row->is_ghost || row->inode.links == 0) continue;
+    const std::string path = paths.of(ino).value_or(path_by_inode(ino));
+    if (!lines_.contains(path)) AHEAD_TRY(add_path(state, path, ino));
   }
   return state.sound() ? Status() : Error{EIO, "its store is damaged"};
 }
@@ -119,7 +129,20 @@ Status LostWrites::add_path(const State& state, const std::string& path, Ino ino
     AHEAD_TRY(target);
     line += "\t" + printable(*target);
   }
-  return inode.is_file() ? write_file(state, inode, concat(folder_, "/files", path)) : Status();
+  if (!inode.is_file()) return {};
+  std::string file = concat(folder_, "/files", path);
+  if (file.size() >= PATH_MAX) {
+    file = concat(folder_, "/files", path_by_inode(ino));
+    line += "\t" + path_by_inode(ino);
+  }
+  Status written = write_file(state, inode, file);
+  // A part of it must not be taken for the whole.
+  if (!written) ::unlink(file.c_str()), line = "unknown\t" + printable(written.error().message);
+  return written;
+}
+
+void LostWrites::add_snapshot(const std::string& top, const std::string& name) {
+  lines_[concat(top.empty() ? "" : "/", top, "/", kSnapshotsFolder, "/", name)] = "snapshot";
 }
 
 void LostWrites::add_unknown(const std::string& top, const std::string& why) {

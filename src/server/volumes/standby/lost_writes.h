@@ -34,6 +34,8 @@ class LostWrites {
 
   // `state` has those entries. `top` is as in VolumeEntry::path.
   Status add(const State& state, const std::string& top, const LostEntries& entries);
+  // What only that has is not exported.
+  void add_snapshot(const std::string& top, const std::string& name);
   // For a volume of which it cannot be told.
   void add_unknown(const std::string& top, const std::string& why);
   // Makes it all durable.
