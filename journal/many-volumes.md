@@ -51,6 +51,8 @@ The times of a sleeping volume needed care. `--keep-for` counted only a sequence
 - **We took any message for use.** A client renews its leases in all its volumes while it is busy in any, so whatever polled the mount kept every volume awake. Renewals no longer count. A client that has read under its leases says so by a question, when it is asked to hang up.
 - **About one run in ten, a volume never slept** although its client had hung up. We suspected the sweeper, and then another volume's heartbeats. `ss` showed `fusermount3` holding the socket: it was marked close-on-exec only once it had connected.
   Marking it right after `connect` left one run in sixteen, so it is now opened that way.
+- **On a crowded group, idle volumes never stayed asleep.** A server that woke one for its sweep woke it on the others. Those put their own sweeps off, by one period and not until they had been due, and so woke it in turn.
+  With six volumes, `awake_volumes = 2` and a period of a second, half were open at each look for over a minute. A waking that changes no size now keeps the old date, and all slept after 32 s. That may also explain the two or three above.
 - **A backup would have woken all at once,** for its cut: 70,000 threads. By reading, we found the same in `chmod`, in `user revoke`, in the comparison of ghosts and in a new sequencer's recall of read locks.
   The last three now pass over sleeping volumes, a cut takes their snapshots beforehand, and the servers cap the rest.
 

@@ -106,7 +106,9 @@ void Host::leave_note(const Resident& volume, const VolumeEntry& entry, bool has
   if (note) {
     const Time period = std::chrono::nanoseconds(premises_.config.sweep_every).count();
     note->founding = founding();
-    note->chores_at = wall_time().count() + period * (has_done_chores ? kPeriodsBetweenChores : 1);
+    const Time now = wall_time().count();
+    note->chores_at = has_done_chores ? now + period * kPeriodsBetweenChores
+                                      : sleep_.put_off_chores(note->status, now + period);
     if (has_done_chores && entry.is_deleted() && note->status.content_bytes < kMiB)
       note->chores_at = 0;
     const Status written =

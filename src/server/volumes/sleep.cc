@@ -150,6 +150,17 @@ std::optional<bool> Sleep::is_dozing(VolumeId id) const {
   return found->second.has_done_chores;
 }
 
+// A server that wakes a volume for its chores wakes it on the others, which may put theirs off. If
+// that brought theirs forward, they would wake each other without end.
+Time Sleep::put_off_chores(const VolumeStatus& status, Time soon) const {
+  const std::lock_guard lock(mutex_);
+  const std::optional<SleepNote>& last = volumes_.at(status.id).note;
+  if (!last || last->status.content_bytes != status.content_bytes ||
+      last->status.used_bytes != status.used_bytes || last->status.snapshots != status.snapshots)
+    return soon;
+  return last->chores_at == 0 ? 0 : std::max(last->chores_at, soon);
+}
+
 void Sleep::fall_asleep(VolumeId id, std::optional<SleepNote> note, Clock::time_point now) {
   const std::lock_guard lock(mutex_);
   Volume& volume = volumes_.at(id);

@@ -79,6 +79,8 @@ class Sleep {
                Clock::time_point now);
   // Empty unless the volume has been told to sleep. Otherwise whether its chores are done.
   std::optional<bool> is_dozing(VolumeId id) const;
+  // For the note of one that is closed with its chores put off until `soon`.
+  Time put_off_chores(const VolumeStatus& status, Time soon) const;
   // Once it has been closed. Without a note it is opened again.
   void fall_asleep(VolumeId id, std::optional<SleepNote> note, Clock::time_point now);
   // Whether its disk is known to hold the whole volume, or did a moment ago when it was woken.

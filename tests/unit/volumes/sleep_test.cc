@@ -47,6 +47,18 @@ TEST_F(SleepTest, ANoteDoesNotCoverForAStoreThatFailsToOpen) {
   EXPECT_FALSE(sleep.is_current(kOne));
 }
 
+TEST_F(SleepTest, AWakingThatChangesNothingDoesNotBringItsChoresForward) {
+  constexpr VolumeId kDeleted{2}, kNew{3};
+  add(1, SleepNote{.founding = kFounding, .status = {.content_bytes = 9}, .chores_at = 5000});
+  add(2, note);
+  add(3, std::nullopt);
+  EXPECT_EQ(sleep.put_off_chores({.id = kOne, .applied = 7, .content_bytes = 9}, 1010), 5000);
+  EXPECT_EQ(sleep.put_off_chores({.id = kOne, .content_bytes = 9}, 6000), 6000);
+  EXPECT_EQ(sleep.put_off_chores({.id = kOne, .content_bytes = 10}, 1010), 1010);
+  EXPECT_EQ(sleep.put_off_chores({.id = kDeleted}, 1010), 0);
+  EXPECT_EQ(sleep.put_off_chores({.id = kNew}, 1010), 1010);
+}
+
 TEST_F(SleepTest, ANoteOfAnotherFoundingCountsForNothing) {
   add(1, note);
   sleep.hear({}, true, now);
