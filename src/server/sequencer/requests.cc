@@ -22,6 +22,19 @@ bool is_roots_order(const Request::Question& question) {
          std::holds_alternative<ScheduleSnapshots>(question);
 }
 
+// An earlier release's command writes the table back without them.
+ManageVolumes with_reservations(StateCache& state, const Caller& caller, ManageVolumes request) {
+  constexpr FormatVersion kReservationsVersion = 13;
+  auto* const order = std::get_if<WriteVolumeTable>(&request.order);
+  if (!order || order->is_recovered || caller.own_version >= kReservationsVersion) return request;
+  const VolumeTable* const present = state.find(volume_table_key());
+  for (VolumeEntry& entry : order->table.volumes) {
+    if (const VolumeEntry* const was = present ? present->find(entry.id) : nullptr)
+      entry.reserved_bytes = was->reserved_bytes;
+  }
+  return request;
+}
+
 }  // namespace
 
 bool Sequencer::answers(const Request& request) {
@@ -98,7 +111,8 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
     const bool only_reads = std::holds_alternative<ReadVolumeTable>(order->order);
     Reply reply =
         caller.is_server || (caller.backs_up && only_reads)
-            ? manage_volumes(state_, *order, time_of_day_, options_.has_heard_every_group())
+            ? manage_volumes(state_, with_reservations(state_, caller, *order), time_of_day_,
+                             options_.has_heard_every_group())
             : Reply{.error = EACCES};
     if (const auto* update = std::get_if<UpdateGhost>(&order->order); update && !reply.error) {
       read_leases_.hold_log_for_wall(update->folder.inode.ino);

@@ -9,6 +9,8 @@
 namespace ahead::tools {
 namespace {
 
+constexpr FormatVersion kReservationsVersion = 13;
+
 // What the volume could grow to now, which counts the others' reservations and its own quota.
 Result<uint64_t> most_for(const Arguments& arguments, const VolumeEntry& volume) {
   const auto link = reach_as_administrator(arguments, volume.id);
@@ -17,6 +19,9 @@ Result<uint64_t> most_for(const Arguments& arguments, const VolumeEntry& volume)
   AHEAD_TRY(reply);
   const auto survey = VolumeSurvey::take(arguments, false);
   AHEAD_TRY(survey);
+  // An earlier release would drop it from the table, and say nothing.
+  if (survey->oldest_release < kReservationsVersion)
+    return Error{EPROTONOSUPPORT, "upgrade every server first"};
   if (!survey->table.find(volume.id) || !reply->space)
     return Error{EAGAIN, "its servers have yet to hear of it: try again"};
   const VolumeStatus& status = survey->rows[static_cast<size_t>(volume.id)].status;

@@ -71,3 +71,21 @@ def test_two_upgraded_servers_crash_and_go_back_with_writes_that_only_their_logs
             fresh_client(lab).plain(f"cmp small {lab.scratch}/small; cmp large {lab.scratch}/large", timeout=60)
     finally:
         lab.__exit__()
+
+
+def test_no_earlier_server_or_command_drops_a_reservation():
+    """P414. They write the table of volumes without the fields that they do not know."""
+    with release(EARLIER):
+        lab = Lab(servers=2, groups=2).__enter__()
+    try:
+        with release(EARLIER):
+            lab.volume("create", "home", group=2)
+        for server in 1, 2:
+            assert "upgrade every server" in ahead(f"volume reserve {lab.folder} home 1MiB", status=1).errors
+            lab.server(server, "stop"), lab.server(server, "start")
+        eventually(lambda: ahead(f"volume reserve {lab.folder} home 1MiB", status=None).status == 0)
+        with release(EARLIER):
+            lab.volume("create", "chip")
+        assert lab.volumes()["/home"]["reserved_bytes"] == 1 << 20
+    finally:
+        lab.__exit__()
