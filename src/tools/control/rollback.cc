@@ -126,6 +126,7 @@ class Rollback {
     const Inode &wanted = *wanted_.inode(folder.wanted), &present = *present_.inode(folder.present);
     if (!has_same_access(wanted, present) && !volume_below_.contains(folder.live)) {
       add({.verb = Verb::set_attributes, .flags = Mutation::kSetMode, .ino = folder.live}, present);
+      done_.closed++;
     }
     for (const Name& name : *present_.names_in(folder.present)) {
       if (!is_surplus(folder, name)) continue;

@@ -13,10 +13,11 @@
 namespace ahead::tools {
 
 struct RolledBack {
-  bool has_changed() const { return removed + restored + mended > 0; }
+  bool has_changed() const { return removed + restored + mended + closed > 0; }
 
   uint64_t removed = 0, restored = 0;
   uint64_t mended = 0;             // only their attributes differed
+  uint64_t closed = 0;             // folders, until they get their old permissions
   std::vector<std::string> notes;  // on what it has had to leave as it is
 };
 
