@@ -109,11 +109,10 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
         !erasure->spares_volume && snapshots_.has_locked())
       return {.id = id, .error = EPERM};
     const bool only_reads = std::holds_alternative<ReadVolumeTable>(order->order);
-    Reply reply =
-        caller.is_server || (caller.backs_up && only_reads)
-            ? manage_volumes(state_, with_reservations(state_, caller, *order), time_of_day_,
-                             options_.has_heard_every_group())
-            : Reply{.error = EACCES};
+    Reply reply = caller.is_server || (caller.backs_up && only_reads)
+                      ? manage_volumes(state_, with_reservations(state_, caller, *order),
+                                       time_of_day_, options_.has_heard_every_group())
+                      : Reply{.error = EACCES};
     if (const auto* update = std::get_if<UpdateGhost>(&order->order); update && !reply.error) {
       read_leases_.hold_log_for_wall(update->folder.inode.ino);
     }

@@ -133,7 +133,11 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerCa
   const cluster::PeerRequest& request = call.request;
   if (const auto* exchange = std::get_if<cluster::ExchangeTables>(&request)) {
     if (exchange->offered && table()->version == 0) inquiry_.note_offered_table();
-    if (exchange->offered) adopt(*exchange->offered);
+    // An earlier release's copy lacks the reservations, and this server fetches the true one soon.
+    constexpr FormatVersion kReservationsVersion = 13;
+    const bool is_whole = call.version >= kReservationsVersion ||
+                          std::ranges::none_of(table()->volumes, &VolumeEntry::reserved_bytes);
+    if (exchange->offered && is_whole) adopt(*exchange->offered);
     const auto own = table();
     return encode(own->version > exchange->known ? *own : VolumeTable{.version = own->version});
   }
