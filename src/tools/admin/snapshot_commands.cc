@@ -156,6 +156,10 @@ Status roll_back_to(const Arguments& arguments) {
     AHEAD_TRY(servers);
     client::DirectLink& link = **servers;
     const auto wanted = find_snapshot(link, arguments.text("NAME"));
+    if (!wanted && done.has_changed()) {
+      return Error{wanted.error().code,
+                   wanted.error().message + "; it is partly rolled back: roll it back to another"};
+    }
     AHEAD_TRY(wanted);
     const auto root = reach_as_administrator(arguments);
     const auto table = root ? read_volume_table(arguments, **root) : root.error();
