@@ -1,5 +1,5 @@
-// Writes, reads and stats a file through the heap, and passes bad pointers too, while somebody sends
-// it SIGSEGV and SIGBUS. It prints its pid, and ends once its handler has run so many times.
+// Writes, reads and stats a file through the heap, and passes bad pointers too, while somebody
+// sends it SIGSEGV and SIGBUS. It prints its pid, and ends once its handler has run so many times.
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
