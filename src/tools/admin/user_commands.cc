@@ -378,7 +378,10 @@ Status list(const Arguments& arguments) {
               << "  " << std::setw(18)
               << (revoked.cover(one) ? "revoked" : "until " + format_date(one.expires))
               << one.grant.format()
-              << (revoked.cover(one) || one.has_fixed_term ? "" : "  (or as renewed)") << "\n";
+              << (revoked.cover(one) || one.has_fixed_term || one.grant.backs_up
+                      ? ""
+                      : "  (or as renewed)")
+              << "\n";
   }
   return {};
 }

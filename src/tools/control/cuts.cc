@@ -86,27 +86,30 @@ Cut cut_patiently(Caller& caller, const VolumeTable& table, server::cluster::Tak
 // Those that are asleep on a majority of their servers, and on all that answer.
 struct Sleeper {
   uint64_t applied = 0;
-  bool was_changed = false;  // by a user, while it was last awake
+  // By a user, while it was last awake. Only its sequencer has counted that, in memory.
+  bool may_be_changed = false;
 
   bool operator==(const Sleeper&) const = default;
 };
 std::map<VolumeId, Sleeper> find_sleepers(Caller& caller, const VolumeTable& table) {
   std::map<VolumeId, Sleeper> sleepers;
   for (const GroupEntry& group : table.groups) {
-    std::map<VolumeId, std::vector<Sleeper>> views;
+    std::map<VolumeId, std::vector<VolumeStatus>> views;
     size_t answers = 0;
     for (const auto& all :
          caller.ask_all(control_addresses(group.servers), server::cluster::AskVolumes{}, 2s)) {
       if (!all) continue;
       answers++;
       for (const VolumeStatus& one : *all) {
-        if (one.is_asleep) views[one.id].push_back({one.applied, one.mutations > 0});
+        if (one.is_asleep) views[one.id].push_back(one);
       }
     }
     for (const auto& [id, all] : views) {
       if (answers > group.servers.size() / 2 &&
-          size_t(std::ranges::count(all, all[0].applied, &Sleeper::applied)) == answers)
-        sleepers[id] = {all[0].applied, std::ranges::any_of(all, &Sleeper::was_changed)};
+          size_t(std::ranges::count(all, all[0].applied, &VolumeStatus::applied)) == answers)
+        sleepers[id] = {all[0].applied,
+                        std::ranges::any_of(all, &VolumeStatus::mutations) ||
+                            std::ranges::none_of(all, &VolumeStatus::busy_nanoseconds)};
     }
   }
   return sleepers;
@@ -168,7 +171,10 @@ class CutOfMany {
       std::erase_if(cut, [&](const VolumeAtCut& one) {
         const auto found = sleepers.find(one.volume);
         if (found == sleepers.end() || found->second.applied < one.point.position) return false;
-        if (!found->second.was_changed) settled_[one.volume] = {one, found->second};
+        // A successor has not counted what its predecessor saved. Its term begins with an entry of
+        // its own, so a change before that makes two.
+        if (!found->second.may_be_changed && found->second.applied <= one.point.position + 1)
+          settled_[one.volume] = {one, found->second};
         return true;
       });
     }

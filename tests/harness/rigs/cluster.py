@@ -94,9 +94,9 @@ def log(lab, server):
 
 
 def members(lab, server):
-    """The process ids of a server's children."""
-    found = subprocess.run(["ps", "-o", "pid=", "--ppid", str(lab.pid(f"server-{server}"))], capture_output=True)
-    return [int(pid) for pid in found.stdout.split()]
+    """The process ids of a server's children. TSan starts one of its own, to match a report against its suppressions."""
+    found = subprocess.run(["ps", "-o", "pid=,comm=", "--ppid", str(lab.pid(f"server-{server}"))], capture_output=True, text=True)
+    return [int(line.split()[0]) for line in found.stdout.splitlines() if "llvm-symbolizer" not in line]
 
 
 @contextlib.contextmanager
