@@ -144,6 +144,7 @@ void Link::measure_round_trip() {
 void Link::stop(Error why) {
   may_knock_at_.reset();
   if (std::exchange(stopped_, true)) return;
+  end_first_search();
   for (Line& line : lines_) close(line);
   replica_.end();
   give_up(std::move(why));
@@ -374,6 +375,7 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   current_ = &line;
   last_sequencer_ = line.server;
   epoch_ = welcome.epoch;
+  end_first_search();
   version_ = welcome.version;
   welcomes_++;
   keep_locks_within(std::chrono::nanoseconds(welcome.lock_lease));

@@ -74,6 +74,7 @@ class Link {
     // Whether it may hang up until there is work, so that the volume can fall asleep. The flag says
     // that the sequencer has asked for that. The link has had no work for `idle`.
     using MayRest = std::function<bool(VolumeId, bool is_asked, Clock::duration idle)>;
+    std::shared_ptr<size_t> first_searches = std::make_shared<size_t>();  // of all a Router's links
     MayRest may_rest = [](VolumeId, bool, Clock::duration) { return false; };
     Dialer dialer = dial;
   };
@@ -188,6 +189,8 @@ class Link {
   void keep_locks_within(Clock::duration lease);
   void tick_in(Clock::duration delay);
   void tick();
+  bool may_search();
+  void end_first_search();
   void search(Clock::time_point now, Clock::duration lost_for);
   void restore_spare_lines(Clock::time_point now);
   bool is_sequencer_late() const;
@@ -214,6 +217,7 @@ class Link {
   Line* current_ = nullptr;  // the sequencer's
   const Server* last_sequencer_ = nullptr;
   uint64_t epoch_ = 0;
+  bool is_in_first_search_ = false;
   FormatVersion version_ = 0;
   ClusterId cluster_{};
   LogPoints seen_;

@@ -88,7 +88,7 @@ void Link::tick() {
       !current_ ? now - last_contact_ : now - current_->silent_since.value_or(now);
   const Clock::duration lost_for = std::max(waited, silent);
   if (!current_ || lost_for > round_trip() + kLateAfter) {
-    search(now, lost_for);
+    if (may_search()) search(now, lost_for);
   } else {
     restore_spare_lines(now);
   }
@@ -108,6 +108,20 @@ void Link::tick() {
   }
   if (session_.waiting() || (!current_ && lost_for < 10s)) return tick_in(kBusyTick);
   tick_in(current_ ? idle_ping_ : 1s);
+}
+
+// A user can name thousands of volumes that do not exist, and a search for one never ends. On a
+// shared host each would take descriptors that all its users need.
+bool Link::may_search() {
+  constexpr size_t kMostFirstSearches = 256;
+  if (epoch_ != 0 || is_in_first_search_) return true;
+  if (*options_.first_searches == kMostFirstSearches) return false;
+  ++*options_.first_searches;
+  return is_in_first_search_ = true;
+}
+
+void Link::end_first_search() {
+  if (std::exchange(is_in_first_search_, false)) --*options_.first_searches;
 }
 
 void Link::search(Clock::time_point now, Clock::duration lost_for) {

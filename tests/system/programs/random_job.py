@@ -195,7 +195,12 @@ def outlive_readers():
 if sys.argv[3] == "readers":
     outlive_readers()
 elif sys.argv[3] == "volume":
-    print(*map(is_served_after_probing, (255, 256)))
+    print(*map(is_served_after_probing, (16639, 16640)))
+elif sys.argv[3] == "volumes":
+    greet(asker := connect())
+    for n in range(256, 4256):
+        asker.sendall(frame(encode(WANT, n, 1, 1, n % 256 << 54 | 1 << 46 | n // 256 - 1 << 18 | 1, b"x", 0, 0, 0, 0, 0, b"")))
+    print("sent", flush=True), sys.stdin.readline()
 elif sys.argv[3].isdigit():
     talk_at_random(int(sys.argv[3]), [*map(int, sys.argv[4:])])
 else:

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import PROGRAMS, PYTHON
+from harness import PROGRAMS, PYTHON, eventually
 from harness.rigs import job_socket as job_socket_rig
 from harness.rigs.host import ALICE, EVE, Login
 from harness.rigs.job_socket import local_protocol_version
@@ -37,6 +37,18 @@ def most_megabytes(host):
 def test_a_job_that_probes_a_volume_which_cannot_exist_is_refused(host):
     """Each would get a link of its own, which dials the servers for ever."""
     assert random_job(host, "volume").finish().output == "True False\n"
+
+
+def test_asking_for_thousands_of_volumes_that_do_not_exist_takes_few_of_the_daemons_descriptors(host):
+    def descriptors():
+        return len(os.listdir(f"/proc/{host.pid}/fd"))
+
+    eve = random_job(host, "volumes")
+    assert eve.read_line() == "sent\n", eve.errors
+    eventually(lambda: descriptors() > 200)
+    assert Login(host, ALICE).run("echo text >file; cat file").output == "text\n"
+    assert descriptors() < 600
+    eve.tell(), eve.finish()
 
 
 @pytest.mark.parametrize("flood", ["halves", "statuses", "wants", "batches", "wishes", "outdated"])

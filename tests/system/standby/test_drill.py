@@ -5,6 +5,7 @@ import tomllib
 
 import pytest
 from harness import ahead, eventually
+from harness.rigs.folders import found
 from harness.rigs.standby import Writer, lines_of, lose_main_site, running, standby, sync, two_volumes
 
 pytestmark = pytest.mark.lab(servers=2, groups=2, standby_rtt="10ms")
@@ -39,7 +40,7 @@ def test_a_drill_has_a_state_that_the_share_had_and_changes_nothing_there(lab, _
         ahead(f"fsck {copy}")
     writer.await_more(), writer.finish(), sync(office)
     standby(lab, "drill --stop")
-    assert not list(lab.folder.glob("standby/server-*/data/**/drill"))
+    assert not found(lab, "standby/server-*/data/**/drill")
     assert "afresh" not in lab.logs()["office"]
     later = lose_main_site(lab)
     assert lines_of(later, "a/log") == lines_of(later, "b/log") == writer.shown and later.plain("ls").output == "a\nb\n"
@@ -54,7 +55,7 @@ def test_the_shares_credentials_do_not_reach_a_drill_and_a_promotion_ends_it(lab
     ahead(f"quota set {mixed} / 1MiB --patience 2s", status=1)
     ahead(f"quota set {copy} / 1MiB")
     standby(lab, "promote")
-    assert not list(lab.folder.glob("standby/server-*/data/**/drill"))
+    assert not found(lab, "standby/server-*/data/**/drill")
     lab.client("office").plain("head -c 3000000 /dev/urandom >file; sync file")
 
 

@@ -13,7 +13,7 @@ pytestmark = pytest.mark.lab(servers=2, groups=2, standby_rtt="10ms")
 
 
 def copies(lab, server, volume):
-    return sorted(path.name for path in lab.folder.glob(f"standby/server-{server}/data/**/mirror-{volume}/copy-*"))
+    return sorted(path.name for path in lab.folder.glob(f"standby/server-{server}/data/volumes/mirror-{volume}/copy-*"))
 
 
 @pytest.mark.lab(servers=3, groups=1)

@@ -4,6 +4,7 @@ import subprocess
 import pytest
 from harness import ahead, eventually
 from harness.lab import BIN
+from harness.rigs.folders import found
 from harness.rigs.standby import await_following, lines_of, named_as_lost, standby, sync, two_volumes
 
 pytestmark = pytest.mark.lab(servers=2, groups=2, standby_rtt="10ms")
@@ -15,7 +16,7 @@ TREE = "find a b top -type f | sort | xargs cksum; find a b top | sort"
 def own_stores(lab):
     """The volumes of which some server of the first site follows with the store that it had as the main site."""
     return {int(marker.parents[2].name.split("-")[1])
-            for marker in lab.folder.glob("server-*/data/**/mirror-*/copy-*/store/way-back")}
+            for marker in found(lab, "server-*/data/**/mirror-*/copy-*/store/way-back")}
 
 
 def exported(lab):
@@ -82,14 +83,14 @@ def test_after_a_change_of_sites_the_old_one_copies_and_exports_nothing(lab, _):
     lab.site("main", "follow")
     sync(office)
     assert own_stores(lab) == {0, 1, 2}
-    assert not list(lab.folder.glob("server-*/data/lost-*")) + list(lab.folder.glob("server-*/data/**/set-aside*"))
+    assert not found(lab, "server-*/data/lost-*") + found(lab, "server-*/data/**/set-aside*")
     change_back(lab, office)
 
 
 def test_an_old_site_that_was_given_up_still_exports_and_then_copies(lab):
     later = lose_some_writes(lab)
     standby(lab, "remove")
-    eventually(lambda: not list(lab.folder.glob("standby/server-*/data/**/at-promotion-*")))
+    eventually(lambda: not found(lab, "standby/server-*/data/**/at-promotion-*"))
     lab.site("main", "follow")
     assert exported(lab)["b/changed"] == b"lost\n" and own_stores(lab) == set()
     change_back(lab, later)
