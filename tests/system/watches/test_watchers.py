@@ -106,6 +106,27 @@ def test_a_jobs_watches_keep_their_numbers_and_are_told_of_each_gap(lab):
     job.finish()
 
 
+@pytest.mark.known_bug("watch4", controls=["control"])
+@pytest.mark.parametrize("ending", ["stop", "control"])
+def test_a_jobs_watch_outlasts_a_daemon_that_ends_while_the_watch_is_made_again(lab, ending):
+    office = lab.client("office", "1ms", settings=["read_leases = false"])
+    office.plain(f"mkdir -p {'deep/' * 30}")  # Finding it again takes a round trip for each level.
+    job = office.start(python(lab, """
+        import ctypes, struct
+        libc, IN_CREATE = ctypes.CDLL(None), 0x100
+        events = libc.inotify_init()
+        print(libc.inotify_add_watch(events, b"deep/" * 30, IN_CREATE), flush=True)
+        print(hex(struct.unpack_from("4xI", os.read(events, 4096))[0]))"""))
+    job.read_line(), office.daemon("stop"), office.link("--rtt", "200ms"), office.daemon("start"), office.link("--cut")
+    eventually(lambda: "no answer from the servers" in lab.logs()["office"])
+    if ending == "stop":
+        office.daemon("stop")
+    office.link("--heal"), office.link("--rtt", "1ms")
+    if ending == "stop":
+        office.daemon("start")
+    assert job.read_line().strip() == "0x4000"  # IN_Q_OVERFLOW, and not IN_IGNORED
+
+
 def test_a_watcher_never_hears_of_a_guess(lab):
     stale = Stale(lab, f"""exec 3< <(timeout 40 inotifywait -m -e create --format %f . 2>&1); read -u 3; read -u 3; {PAUSE}
         touch made-of-$(cat header); mkdir next; read -u 3 first; read -u 3 second; echo $first $second; kill $!""")
