@@ -69,6 +69,10 @@ found 215 bugs, some of which lose saved writes or give stale data. So a run bel
 | `--harsh --seed 1301`: see [below](#the-checks-of-format-13) | `e047b8e4` | 9 | 44,620 | 329 | 8,028 | 6 |
 | `--seed 1305 --trials watched bystander`; stopped unchecked, as was its control on `989d9ddd` | `e047b8e4` | 2.5 | | 37 | | |
 | `--seed 1304 --upgrade-from`, the programs of `989d9ddd` | `e047b8e4` | 4 | 20,625 | 160 | 4,347 | 2 |
+| `--harsh --seed 1501`; stopped unchecked, since its programs were out of date | `3c77ef06` | 1 | | | | |
+| `--harsh --seed 1502`: see [below](#the-checks-with-sleeping-volumes) | `96c626dc` | 3.5 | 90,417 | 327 | 11,835 | 3 |
+| `--seed 1504 --trials watched`, by a changed copy of the recorder | `96c626dc` | 1.3 | 727 | 113 | 97 | 1 |
+| `--harsh --seed 1506` | `eee04f97` | 3 | 75,960 | 289 | 9,627 | 1 |
 
 All ran on one machine that was busy with other work. Every closing but seed 25's passed: `fsck` was content, and each restore equalled its share.
 A bug's id leads to its entry in `journal/bugs` or in the README's known issues. Each finding was matched to its bug by its symptom.
@@ -392,6 +396,43 @@ By hand, a watcher under `--chaos 10` got `IN_Q_OVERFLOW` after a stop and after
 | P89 to P92, P148 | Mapped pages and reopened descriptors on a shared host, and a login that lacks a group. The recorder now gives each login every group that the servers may grant |
 | P160 | Debuggers and set-user-id programs |
 | P186 | Bound sockets, and that `ahead shell` ends only the one process. The recorder now excuses a job that stores to a mapping, and says that it was ended for that |
+
+## The checks with sleeping volumes
+
+Somebody who wrote none of the code ran these on twelve cores of a busy machine. None showed a lost write, a wrong answer or a leak, and every closing passed.
+Seed 1501 overlapped the first half minute of seed 1502.
+
+The audit has no option for sleep. So a wrapper set `sleep_after = "1s"`, paused the cases and probes in turns, and counted the servers' `asleep` notes. The checker was unchanged.
+
+| Run | Source | Size | Result |
+|---|---|---|---|
+| `./dev history --harsh`, seed 1502 | `96c626dc` | In the first table | **Three findings,** below |
+| `./dev audit --groups 2`, seed 1503; 10 s of load, then 14 s of rest | `96c626dc` | 170 s, 3,620 operations, 165 faults | No findings. Seven volumes fell asleep once each, perhaps only after the load. A bug in the wrapper held up the check, and was mended while it ran |
+| The same with `--gap 8 --workloads 0`, seed 1505 | `96c626dc` | 170 s, 3,743 operations, 70 faults | No findings, but **no volume slept:** leases keep one awake for 15 s more |
+| The seven black-box checks, with leases by mistake | `96c626dc` | | **Two fell short.** `runs_ahead` takes a leased read for unconfirmed output, and `nothing_leaks` allows a writer 0.4 s where P48 allows 0.6. Their instructions say to turn leases off |
+| The same without leases | `96c626dc` | | All seven held |
+| The trial *watched* in four lanes, seed 1504, with the faults `old_cache stop_daemon kill_daemon cut_up move`. In that copy a watcher lists its folder again after `IN_Q_OVERFLOW` | `96c626dc` | 84 watchers | **One finding,** below. Two other watchers got the overflow, and found 13 and 8 names by it |
+| `./dev history --harsh`, seed 1506 | `eee04f97` | In the first table | **One finding,** below |
+| `./dev audit --groups 2 --gap 3`, seed 1507, without leases; 16 s of load, then 13 s of rest | `eee04f97` | 180 s, 4,189 operations, 155 faults | No findings. Only one volume slept: three times under faults, and once at the end. **So sleep is barely checked** |
+
+| Promises | Finding | Run | Cause |
+|---|---|---|---|
+| P195 | A job's watcher heard 3 names of 20 and no overflow. Its daemon had been stopped twice in a second | Seed 1504 | watch4, which is new and **open**; its test fails 20 times in 20. `move_watches` tries once. If the new daemon ends meanwhile, it finds no path and removes the old watch all the same, so the program gets `IN_IGNORED`. A fix must keep the old watch for the next daemon |
+| P195 | A job's watcher missed just the six names that were saved while its daemon was replaced | Seed 1506 | Very likely the recorder's fault, as in seed 1301, and still **not mended**: the trial ignores `IN_Q_OVERFLOW` |
+| P15, P195 | A job's watcher was still waiting after 120 s. Its daemon had been replaced while the names were made | Seed 1502 | That fault of the recorder's, or watch4. The record cannot tell |
+| P5 | A bystander looked at its own unsaved edit 0.7 s after its daemon's return, and was rolled back | Seed 1502 | By the message and the time, rejoin1 or B13, which are **open**. Not reproduced |
+| P5 | A bystander was rolled back a second after its daemon returned with a cache that was older than the trial's folder, since that folder "was changed by root" | Seed 1502 | **Not proved.** Probably its own lookup in that cache was a wrong guess, and then P5 holds |
+
+**What no recorder checks,** of the promises that are new since `7e1ed7d7`. We read that from the trials, and planted no bug. `./dev history --sites` covers P340 to P346, but we did not run it.
+
+| Promises | No trial covers |
+|---|---|
+| P347 to P349 | Drills, scratch volumes, and replacing a server of the standby |
+| P350 to P353 | Backups with different `--parallel`, or to a pipe; renewal of certificates; `cluster vouch` |
+| P360, P361 | That no server accepts a wrong guess's connection, and that an undone `accept` is queued again; System V messages and semaphores |
+| P410, P411 | Volumes after the 256th. Sleep, but for the wrapper above, which has no watch or scheduled snapshot |
+| P412 to P416 | `lock break`, a slow disk's standing as a spare, reserved room, locked snapshots and `snapshot rollback` |
+| In the changelog only | The shorter failover, which no recorder times; the sweep after a large removal; remounts |
 
 ## Results with volumes, leases and private objects
 
