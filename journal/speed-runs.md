@@ -456,3 +456,152 @@ In the third run of `bd990b21` the processors together waited 69 s for their hos
 
 The acceptance check's seven tests of the promises all held at `bd990b21`, in one run with `AHEAD_LEASES=off`.
 The real flows, the contended tail, `--output pipe` and `file`, and `clock_keeps_running = false` were not timed again.
+
+## The build, real tools and a failure at peak
+
+All of this is from quiet machines of 32 cores (virtual ones, AMD EPYC), over 60 ms.
+
+### The build
+
+`c543ec23` against the release, `989d9ddd`, by [the same method](#fewer-turns-and-waits). Every build printed and saved the same as on local disk. `c543ec23` comes before `30177182`, which asks for fewer huge pages.
+A run's processors together waited 6, 21 and 4 s for their host with the release, and 36, 9 and 50 s with `c543ec23`.
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `989d9ddd`, `ahead shell` | 1.42, 1.33, 1.42: **1.42** | 1.36, 1.38, 1.36: **1.36** | 1.21, 1.15, 1.21: **1.21** | 1.11, 1.14, 1.13: **1.13** | 1.45, 1.42, 1.51: **1.45** |
+| `c543ec23`, `ahead shell` | 1.18, 1.31, 1.27: **1.27** | 1.27, 1.19, 1.40: **1.27** | 1.22, 1.15, 1.18: **1.18** | 1.00, 1.08, 1.03: **1.03** | 1.29, 1.33, 1.20: **1.29** |
+| `989d9ddd`, `ahead run` | 4.27, 4.04, 3.91: **4.04** | 4.64, 4.12, 4.59: **4.59** | 2.16, 2.03, 2.05: **2.05** | 1.06, 1.10, 1.09: **1.09** | 5.01, 5.50, 4.53: **5.01** |
+| `c543ec23`, `ahead run` | 2.07, 2.07, 2.06: **2.07** | 2.07, 2.03, 2.01: **2.03** | 1.58, 1.62, 1.53: **1.58** | 0.91, 1.09, 1.03: **1.03** | 2.39, 2.63, 2.41: **2.41** |
+
+The same runs in seconds, on the share and on local disk:
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `989d9ddd`, `ahead shell` | 5.75/4.04, 5.89/4.45, 5.62/3.96 | 5.66/4.16, 5.78/4.17, 5.16/3.78 | 2.55/2.11, 2.72/2.37, 2.48/2.05 | 0.62/0.57, 0.73/0.64, 0.66/0.58 | 5.38/3.71, 5.93/4.17, 5.77/3.81 |
+| `c543ec23`, `ahead shell` | 5.60/4.76, 5.40/4.11, 6.24/4.90 | 5.64/4.45, 4.96/4.16, 5.71/4.09 | 2.82/2.31, 2.61/2.27, 2.79/2.36 | 0.66/0.66, 0.68/0.63, 0.66/0.64 | 5.58/4.31, 5.56/4.19, 5.22/4.36 |
+| `989d9ddd`, `ahead run` | 17.16/4.02, 16.24/4.02, 16.20/4.15 | 16.68/3.60, 16.79/4.07, 17.08/3.72 | 4.22/1.96, 4.58/2.25, 3.99/1.95 | 0.60/0.57, 0.73/0.66, 0.60/0.56 | 19.24/3.84, 20.35/3.70, 17.76/3.92 |
+| `c543ec23`, `ahead run` | 8.30/4.01, 8.27/3.99, 8.47/4.11 | 8.10/3.92, 7.96/3.93, 8.30/4.14 | 3.51/2.22, 3.38/2.09, 3.56/2.33 | 0.66/0.73, 0.64/0.59, 0.63/0.61 | 10.31/4.31, 10.47/3.98, 10.18/4.22 |
+
+**Under `ahead run` the cold, full and contended builds take about half the release's time,** and the incremental one a sixth less. Each of those runs beats the release's best.
+
+**In `ahead shell` the ratios are better, but the seconds on the share are not.** Their medians are 5.60, 5.64, 2.79, 0.66 and 5.56, against the release's 5.75, 5.66, 2.55, 0.66 and 5.77.
+The local builds were up to 18% slower in the runs of `c543ec23`, by their medians. That may be the host, which would slow the share too, or work that the lab still does while the local build runs. We do not know which, so we claim no gain in the shell.
+
+| The bar; the median's seconds over it, after two round trips | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `ahead shell` | 1.15; 0.49 | 1.05; 0.85 | 1.05; 0.19 | 0.9; met by 0.04 | 1.3; met by 0.14 |
+| `ahead run` | 1.7; 1.36 | 1.6; 1.56 | 1.4; 0.28 | 0.9; met by 0.04 | 2.0; 1.62 |
+
+### The check's scripts
+
+`c543ec23` ran each script three times in one lab, in each of the three runs above. The release ran only `package-under-fakeroot`: 31.01/0.35, 30.89/0.32 and 31.19/0.35. Each pair is seconds on the share and on local disk.
+
+| Script | First run | Second | Third | The bar |
+|---|---|---|---|---|
+| `own-tcp-connection` | 0.19/0.11, 0.14/0.12, 0.15/0.12 | 0.15/0.12, 0.22/0.11, 0.16/0.19 | 0.19/0.14, 0.15/0.14, 0.15/0.11 | Met |
+| `readonly-shared-mapping` | 0.25/0.08, 0.24/0.07, 0.27/0.07 | 0.24/0.07, 0.23/0.08, 0.25/0.07 | 0.26/0.08, 0.24/0.08, 0.27/0.09 | Met |
+| `sqlite-wal-regression` | 0.22/0.06, 0.23/0.06, 0.22/0.05 | 0.22/0.05, 0.22/0.07, 0.21/0.07 | 0.22/0.07, 0.22/0.07, 0.23/0.06 | Met |
+| `cpu-time-limit` | 0.39/0.17, 0.34/0.15, 0.33/0.16 | 0.40/0.15, 0.32/0.16, 0.32/0.15 | 0.41/0.16, 0.35/0.18, 0.35/0.18 | Met |
+| `merged-coverage` | 0.98/0.94, 0.96/0.73, 1.00/0.78 | 1.05/0.70, 1.20/0.76, 1.06/0.89 | 1.14/0.85, 1.10/0.81, 1.03/0.83 | Met |
+| `large-simulator` | 2.66/1.86, 3.75/1.82, 3.75/1.84 | 2.44/1.73, 2.53/1.58, 2.62/1.65 | 2.84/1.98, 3.83/1.90, 3.87/1.85 | Met |
+| `mapped-linker-output` | 1.12/0.59, 1.13/0.61, 1.09/0.57 | 1.11/0.55, 1.13/0.61, 1.13/0.63 | 1.19/0.64, 1.15/0.63, 1.18/0.65 | Met |
+| `scratch-in-tmp` | 0.58/0.20, 0.57/0.22, 0.61/0.21 | 0.55/0.17, 0.61/0.19, 0.60/0.19 | 0.64/0.19, 0.63/0.22, 0.65/0.19 | Missed in two runs of three, by up to 0.03 |
+| `package-under-fakeroot` | 1.52/0.32, 1.55/0.36, 1.63/0.32 | 1.61/0.43, 1.57/0.35, 1.49/0.34 | 1.61/0.39, 1.63/0.36, 1.60/0.41 | Missed by 0.7 |
+
+The check passed eight, seven and seven of nine. `mapped-linker-output` meets its bar by about 0.02 s. `large-simulator` took 3.8 s in four tries of nine, and 2.4 to 2.8 s in the rest. It never took over 2.61 s at `bd990b21`, where each try had a new lab. We did not look for the cause.
+
+### Every flow
+
+`bench/flows_at_once.py --at-once 9 --patience 20` of `b467e440`, with its own programs and with the release's, in three alternating runs. All 54 flows ran, in `ahead shell`, each with one server.
+Nine at a time disturb one another, on local disk too. No flow gave a wrong answer. One that was given up after 20 s counts as the slowest of all. Processors waited under 5 s for their host, but 62 and 27 s in the third pair.
+
+| The median flow, times local disk's, in each run | `989d9ddd` | `b467e440` | The bar |
+|---|---|---|---|
+| From an empty cache | 1.88, 1.81, 1.90 | 1.50, 1.55, 1.56 | |
+| After an edit | 1.82, 1.84, 1.81 | 1.32, 1.34, 1.41 | |
+| After an edit, less two round trips | 1.72, 1.72, 1.67 | 1.23, 1.25, 1.29 | 1.2: missed |
+| Flows whose median is over 2, less two round trips | 23 | 13 | None: missed |
+
+Over the 47 flows that the release finishes, the median after an edit went from 1.56 to 1.33. 25 of the flows are newer than the release and guided some of the cures, so the set favours the newer programs.
+The worst five after an edit are fossil (given up from an empty cache), pool (13.4), bazel (8.3), ccache (3.8) and go (3.5). Gradle was given up in one run of three.
+
+**Five flows took longer on the share after an edit in every run than in any of the release's:** go (a median of 6.98 s for 5.03), ccache (11.01 for 9.92), expect (5.41 for 4.84), npm (4.33 for 3.97) and dune (1.30 for 1.25).
+Go and npm were as much slower on local disk, which points to their neighbours. ccache's ratio rose from 2.5 to 3.8. From an empty cache, go (3.83 for 2.81), mypy (1.61 for 1.29) and scons (2.83 for 2.59) have worse ratios in every run. We did not look for causes.
+
+Cold runs are in times local disk's, and those after an edit in seconds, on the share and on local disk.
+
+| Flow | `989d9ddd`, cold | After an edit | `b467e440`, cold | After an edit |
+|---|---|---|---|---|
+| ant | 5.47, 5.76, 4.63 | 15.67/2.64, 13.64/2.42, 12.43/2.90 | 1.42, 1.27, 1.39 | 4.73/3.93, 5.01/4.07, 6.10/4.23 |
+| autotools | 1.31, 1.35, 1.29 | 4.36/3.96, 4.64/4.20, 4.97/4.23 | 1.28, 1.30, 1.36 | 4.13/3.62, 4.63/4.71, 4.51/4.40 |
+| bats | 3.44, 3.57, 3.32 | 4.18/1.78, 4.19/1.92, 4.35/2.04 | 1.69, 1.88, 1.84 | 2.83/1.94, 2.93/1.73, 3.05/1.74 |
+| bazel | 2.50, 2.39, 2.44 | 13.54/1.20, 13.63/1.31, 14.47/1.28 | 2.44, 2.76, 2.21 | 12.51/1.51, 12.89/1.74, 14.50/1.68 |
+| borg | 1.92, 1.63, 1.52 | 2.48/1.51, 2.30/1.52, 2.54/1.77 | 1.70, 1.52, 1.67 | 2.19/1.48, 2.12/1.72, 2.26/1.70 |
+| cargo | given up, given up, given up | not run, not run, not run | 3.09, 2.67, 3.17 | 6.47/2.51, 6.96/3.11, 7.66/3.69 |
+| ccache | 2.71, 2.67, 2.56 | 9.92/3.24, 9.64/4.12, 10.40/4.13 | 2.54, 2.68, 2.52 | 10.64/2.76, 11.01/2.89, 11.06/3.43 |
+| cmake | 1.13, 1.68, 1.36 | 1.86/1.54, 2.00/1.88, 2.20/1.86 | 1.17, 1.19, 1.20 | 1.85/1.65, 2.07/1.76, 1.97/1.65 |
+| coverage | 1.84, 1.66, 2.05 | 1.98/0.98, 2.03/1.15, 2.43/1.28 | 1.50, 1.39, 1.75 | 1.40/1.02, 1.73/1.22, 1.68/1.05 |
+| cython | 1.19, 1.31, 1.27 | 2.18/2.00, 2.42/2.11, 2.67/2.40 | 1.11, 1.22, 1.20 | 2.31/2.23, 2.43/2.12, 2.49/2.25 |
+| doxygen | 1.01, 1.51, 1.42 | 0.72/0.49, 0.82/0.72, 1.00/0.65 | 1.56, 1.71, 1.14 | 0.72/0.56, 0.79/0.65, 0.72/0.61 |
+| dpkg | 1.01, 1.15, 1.16 | 6.55/5.51, 6.85/6.88, 7.64/6.75 | 1.09, 1.11, 1.01 | 6.45/6.00, 6.41/6.24, 7.18/6.82 |
+| dune | 2.08, 2.03, 2.08 | 1.24/0.58, 1.27/0.52, 1.25/0.69 | 1.78, 2.23, 2.30 | 1.30/0.56, 1.41/0.54, 1.29/0.61 |
+| expect | 1.20, 1.18, 1.27 | 4.70/4.41, 4.84/5.07, 5.18/5.52 | 1.07, 1.05, 1.04 | 5.26/4.45, 5.54/4.53, 5.41/4.96 |
+| fakeroot | 32.07, 27.41, 26.91 | given up, given up, given up | 2.63, 2.53, 2.71 | 1.48/0.53, 1.55/0.59, 1.53/0.64 |
+| filters | 3.13, 2.80, 3.35 | 4.36/1.18, 4.63/1.25, 5.62/1.44 | 2.87, 2.86, 3.30 | 3.01/1.27, 3.44/1.40, 3.83/1.27 |
+| fortran | 1.19, 1.50, 1.60 | 0.54/0.35, 0.56/0.35, 0.62/0.39 | 1.87, 1.80, 1.54 | 0.56/0.40, 0.58/0.38, 0.59/0.36 |
+| fossil | given up, given up, given up | not run, not run, not run | given up, given up, given up | not run, not run, not run |
+| fpga | 1.51, 1.48, 1.42 | 5.21/4.85, 6.03/4.95, 6.34/6.23 | 1.31, 1.27, 1.06 | 5.09/5.17, 5.41/5.16, 5.62/5.39 |
+| ghdl | 1.26, 1.39, 1.28 | 0.93/0.77, 0.93/0.80, 1.03/0.82 | 1.45, 1.38, 1.44 | 0.88/0.71, 1.04/0.82, 1.00/0.71 |
+| git | 4.27, 2.90, 3.13 | 1.56/0.82, 1.59/0.83, 1.83/0.86 | 2.65, 2.45, 2.14 | 1.03/0.95, 1.03/0.84, 1.31/1.01 |
+| gnat | 0.94, 1.48, 1.28 | 0.56/0.40, 0.60/0.45, 0.66/0.54 | 1.45, 1.52, 1.25 | 0.57/0.43, 0.61/0.46, 0.54/0.41 |
+| go | 2.81, 3.21, 2.18 | 5.03/1.40, 4.88/1.43, 5.16/1.54 | 3.83, 3.72, 4.02 | 6.98/1.82, 6.51/2.21, 7.73/2.23 |
+| gradle | given up, given up, given up | not run, not run, not run | 1.94, 1.85, given up | 7.76/2.69, 8.09/3.11, not run |
+| iverilog | 1.30, 1.44, 1.23 | 1.41/0.81, 0.98/0.82, 0.96/0.79 | 1.23, 1.27, 1.39 | 0.86/0.60, 0.98/0.84, 1.00/0.83 |
+| latex | 1.68, 1.29, 1.03 | 1.28/1.06, 1.42/0.94, 1.48/1.16 | 1.08, 1.07, 1.01 | 1.03/1.06, 1.06/1.01, 1.23/1.27 |
+| mercurial | 1.73, 1.86, 1.53 | 2.88/2.12, 2.70/1.97, 3.23/2.32 | 1.33, 1.38, 1.30 | 2.00/2.01, 2.22/2.04, 2.25/2.13 |
+| meson | 4.19, 3.19, 3.97 | 7.82/1.80, 8.54/2.17, 9.87/2.38 | 2.37, 2.36, 2.46 | 4.42/1.79, 5.35/2.02, 5.57/1.98 |
+| model | given up, given up, given up | not run, not run, not run | 0.98, 1.44, 1.11 | 6.21/5.31, 9.47/6.25, 7.51/5.82 |
+| mypy | 1.29, 1.40, 1.24 | 2.63/1.56, 2.50/1.53, 3.00/1.89 | 1.61, 1.57, 1.62 | 2.35/1.91, 2.79/2.06, 2.51/1.74 |
+| ngspice | 3.15, 3.35, 2.85 | 3.88/1.25, 3.98/1.38, 4.33/1.45 | 1.49, 1.60, 1.36 | 1.47/1.35, 1.52/1.39, 1.71/1.35 |
+| npm | 1.38, 1.40, 1.31 | 3.66/2.70, 4.11/2.72, 3.97/3.29 | 1.43, 1.31, 1.37 | 4.33/3.43, 4.29/3.33, 4.63/3.56 |
+| parallel | 1.34, 1.52, 1.48 | 1.41/0.97, 2.14/1.09, 1.68/1.17 | 1.39, 1.36, 1.57 | 1.51/1.03, 1.63/1.21, 1.71/1.16 |
+| pascal | 1.16, 2.41, 2.72 | 0.50/0.17, 0.51/0.21, 0.52/0.24 | 1.84, 2.23, 1.70 | 0.45/0.21, 0.40/0.22, 0.48/0.21 |
+| pip | 1.17, 1.12, 1.17 | 3.62/3.19, 3.66/3.01, 4.20/3.39 | 1.12, 1.19, 1.14 | 3.79/3.17, 3.90/3.52, 3.78/3.26 |
+| pool | 15.47, 13.27, 11.82 | 5.14/0.40, 5.32/0.41, 5.54/0.44 | 8.20, 8.10, 12.15 | 5.41/0.34, 5.48/0.41, 5.29/0.60 |
+| pools | 2.20, 1.78, 2.66 | 4.05/1.96, 4.02/1.94, 6.27/2.43 | 1.61, 1.39, 1.59 | 3.06/1.93, 3.51/1.71, 3.47/1.95 |
+| prove | 1.20, 1.15, 1.05 | 3.31/2.88, 3.61/3.16, 4.11/3.56 | 0.99, 1.08, 1.09 | 3.29/2.99, 3.37/3.21, 3.49/3.12 |
+| pytest | 1.43, 1.44, 1.21 | 2.03/1.36, 1.97/1.66, 2.48/1.94 | 1.32, 1.27, 1.49 | 2.30/1.28, 2.34/1.49, 2.30/1.57 |
+| qflow | 1.91, 1.61, 1.74 | 5.88/3.44, 5.94/3.74, 6.11/3.60 | 1.34, 1.66, 1.73 | 4.75/3.59, 5.69/3.39, 5.57/4.03 |
+| quilt | given up, given up, given up | not run, not run, not run | 1.48, 1.44, 1.47 | 5.46/4.14, 6.18/4.82, 6.06/4.67 |
+| rake | 1.57, 1.69, 1.69 | 2.19/1.44, 2.40/1.54, 3.22/1.78 | 1.41, 1.23, 1.26 | 1.75/1.39, 1.81/1.57, 1.89/1.43 |
+| redis | 10.33, 9.18, 8.89 | 10.72/0.98, 10.90/1.14, 11.25/1.38 | 1.99, 1.84, 1.90 | 1.87/1.11, 1.92/1.12, 1.94/1.13 |
+| release | 2.70, 2.73, 3.24 | 0.90/0.39, 0.99/0.35, 1.19/0.48 | 2.42, 2.36, 3.11 | 0.59/0.30, 0.61/0.34, 0.64/0.33 |
+| rpm | 3.08, 3.34, 3.05 | 2.51/0.76, 2.43/0.78, 2.81/1.11 | 2.18, 2.23, 2.17 | 1.68/0.77, 1.69/0.82, 1.69/0.79 |
+| scons | 2.59, 2.68, 2.42 | 10.74/3.09, 11.01/3.21, 11.28/3.27 | 3.07, 2.70, 2.83 | 10.92/3.66, 10.74/3.92, 11.12/3.91 |
+| snakemake | 6.20, 6.30, 4.92 | 6.43/1.18, 6.81/1.38, 8.37/1.71 | 2.91, 2.73, 3.35 | 4.25/1.25, 4.48/1.38, 4.19/1.37 |
+| sphinx | 1.31, 1.37, 1.56 | 1.92/1.85, 2.56/1.94, 3.02/2.65 | 1.62, 1.58, 1.54 | 1.93/1.96, 2.24/2.12, 2.06/1.87 |
+| sqlite | given up, given up, given up | not run, not run, not run | 0.38, 0.33, 0.30 | 0.53/1.33, 0.67/1.61, 0.56/1.53 |
+| subversion | 1.71, 1.83, 1.50 | 0.95/0.78, 1.01/0.81, 1.17/1.05 | 1.44, 1.70, 1.82 | 0.94/0.78, 0.99/0.89, 0.99/0.70 |
+| tcsh | 4.20, 3.91, 3.50 | 4.55/1.39, 4.61/1.50, 5.07/1.64 | 2.09, 1.99, 1.96 | 2.62/1.39, 3.04/1.64, 2.99/1.48 |
+| tidy | 1.03, 1.30, 1.23 | 0.98/0.81, 1.06/0.91, 1.21/1.07 | 1.20, 1.28, 1.20 | 0.97/0.83, 1.10/0.91, 1.00/0.96 |
+| timing | 1.09, 1.11, 1.04 | 2.38/2.29, 2.57/2.33, 2.76/3.02 | 1.07, 1.13, 0.92 | 2.41/2.31, 2.44/2.51, 2.47/2.50 |
+| verilator | 1.15, 1.06, 1.03 | 8.40/7.71, 8.82/8.24, 9.09/8.73 | 1.13, 1.15, 1.15 | 7.75/8.68, 8.92/9.74, 9.36/10.21 |
+
+### A failure at peak
+
+`bench/peak_failover.py BIN FAULT --rate 272533 --threads 8` at `b467e440`, three times, with eight cores for each server. The release was not run. The rate is 70% of the 389,000 a second that the servers confirmed in one run that offered 1,000,000.
+Before the fault, the slowest batch took 0.34 to 0.41 s. Times are in seconds.
+
+| Fault | Stall (bar 0.5) | Under a quarter of the rate | Slowest batch (bar 1.5) | Backlog lasts (bar 3) |
+|---|---|---|---|---|
+| `kill` | 0.49, 0.48, 0.47 | 0.60, 0.55, 0.55 | 1.12, **1.60**, 1.28 | 1.15, 2.10, 1.45 |
+| `pause` | **0.57, 0.62, 0.58** | 0.70, 0.65, 0.70 | **1.73**, 1.50, 1.47 | 2.25, 2.00, 1.75 |
+| `cut` | **0.60, 0.63, 0.61** | 0.75, 0.75, 0.65 | **1.63**, 1.36, **1.66** | 2.00, 1.60, 2.05 |
+| `slow-disk` | 0.02, 0.02, 0.02 | 0.05, 0.10, 0.10 | 0.42, 0.43, 0.42 | 0, 0, 0 |
+
+Two more ran once each, at `b467e440` alone:
+
+- `bench/refill.py` filled a wiped server with 3 GiB in 4.0 s, or 760 MiB/s. That took 5.25 s of its processors, and 3.68 and 3.12 s of its peers', which is 5.9 times one hashing.
+- The acceptance check of the plain mount held. `rm -r` of 50 files took 3.50 s, a cold `grep -r` of 100 directories 0.97, a first `git status` 0.34, a `git commit` 2.51, and `svn status` 1.68.
+
+We did not time a failure under the load of builds, `slow-disk-with-etcd`, or a virtual machine's default settings.
