@@ -140,6 +140,7 @@ three entries below are the place to start.
 | [removed-members](removed-members.md) | Why did a removed server join again, and what becomes of a crash of its etcd member? |
 | [crowds](crowds.md) | Why did 10,000 clients not get in, and what did a failover at the peak wait for? |
 | [failover-at-peak](failover-at-peak.md) | Where does a failover's time go, and why did its backlog not drain? |
+| [builds-on-separate-machines](builds-on-separate-machines.md) | How many builds, and how many small operations, do servers carry that have their machines to themselves? |
 | [hung-disks](hung-disks.md) | How is a hung disk told from a slow one, and what else delayed a failover? |
 | [thread-shortages](thread-shortages.md) | What does a server do when it cannot start a thread? |
 | [dependency-defects](dependency-defects.md) | What did etcd, RocksDB and OpenSSL leave to us that we had missed? |
