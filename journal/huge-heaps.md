@@ -54,4 +54,4 @@ and 512 MiB at most. A huge page counts as one fault, so a seventh of a dense he
 `MADV_NOHUGEPAGE` at the `mremap` would cure the first, but slow such a program where huge pages are on for everybody. It does not cure the second.
 That gives up a part of the gain, and all of it for a small compile. `cc -O2 -S` of 60 short functions took 3,663 page faults with the advice, 4,587 without, and 4,249 to 4,560 with the policy off (medians of five, on a busy machine). The full build has not been timed since.
 
-A mapping that the program puts just beyond its break met the kernel's larger heap, and went with it when that shrank. The surplus is now given back first. The runtime does not see a private anonymous `mmap` from code that it has not patched.
+A mapping that the program puts just beyond its break met the kernel's larger heap, and went with it when that shrank. The surplus is now given back first. That takes [seeing every call that names an address](bugs/a-mapping-went-with-the-heap.md).

@@ -8,6 +8,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/shm.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -69,6 +70,43 @@ static void map_by_hand(void) {
   printf("moved %d\n", mremap(whole, 4 * kMiB, 8 * kMiB, MREMAP_MAYMOVE) != MAP_FAILED);
 }
 
+// The number comes from memory, so the runtime finds no site to patch, as in a large static
+// program.
+static char* map_without_libc(char* at) {
+  static volatile long number = SYS_mmap;
+  long result = number;
+  register long flags __asm__("r10") = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
+  register long fd __asm__("r8") = -1, offset __asm__("r9") = 0;
+  __asm__ volatile("syscall"
+                   : "+a"(result)
+                   : "D"(at), "S"((long)kPage), "d"((long)(PROT_READ | PROT_WRITE)), "r"(flags),
+                     "r"(fd), "r"(offset)
+                   : "rcx", "r11", "memory");
+  return (char*)result;
+}
+
+static char* map_by_moving(char* at) {
+  return mremap(map(0, kPage, 0), kPage, kPage, MREMAP_MAYMOVE | MREMAP_FIXED, at);
+}
+
+static char* attach_segment(char* at) {
+  const int id = shmget(IPC_PRIVATE, kPage, 0600);
+  char* const attached = shmat(id, at, 0);
+  shmctl(id, IPC_RMID, 0);
+  return attached;
+}
+
+// The heap must neither grow over such a mapping, nor take it along when it shrinks.
+static void map_beyond_break(char* (*make)(char*)) {
+  grow(100, 1);
+  char* const beyond = (char*)sbrk(0) + 2 * kPage;
+  if (make(beyond) != beyond) exit(1);
+  *beyond = 7;
+  const int is_refused = sbrk(kStep) == (void*)-1;
+  sbrk(-2 * kStep);
+  printf("refused %d, kept %d\n", is_refused, *beyond);
+}
+
 // Prints for how many MiB the kernel has been asked for huge pages.
 static void show_advice(const char* use) {
   if (!strcmp(use, "dense")) grow(500, 1);
@@ -91,5 +129,8 @@ int main(int count, char** words) {
   setvbuf(stdout, buffer, _IOFBF, sizeof buffer);  // or malloc would move the break too
   sbrk(-(long)sbrk(0) & (kPage - 1));
   if (count == 1) return move_the_break(), 0;
+  if (!strcmp(words[1], "raw_mmap")) return map_beyond_break(map_without_libc), 0;
+  if (!strcmp(words[1], "mremap")) return map_beyond_break(map_by_moving), 0;
+  if (!strcmp(words[1], "shmat")) return map_beyond_break(attach_segment), 0;
   strcmp(words[1], "by_hand") ? show_advice(words[1]) : map_by_hand();
 }

@@ -128,8 +128,9 @@ long install_filter() {
   }
   filter.give(SECCOMP_RET_ALLOW);
   constexpr size_t kAdviceLength = 5 + std::size(kAdviceAboutFork);
+  constexpr size_t kMapLength = 8;
   filter.load_place_of_argument(0);
-  filter.unless(kArena >> 32, 1 + 2 * std::size(kOnMemory) + 1 + kAdviceLength + 5);
+  filter.unless(kArena >> 32, 1 + 2 * std::size(kOnMemory) + 1 + kAdviceLength + 1 + kMapLength);
   filter.load(offsetof(seccomp_data, nr));
   for (const uint32_t number : kOnMemory) {
     filter.when(number, 1);
@@ -143,11 +144,17 @@ long install_filter() {
     filter.unless(kAdviceAboutFork[left - 1], left);
   filter.give(SECCOMP_RET_ALLOW);
   filter.load(offsetof(seccomp_data, nr));
-  filter.when(SYS_mmap, 4);
+  // An address of the program's choice may lie just beyond its break: see mm/huge_heaps.h.
+  filter.when(SYS_mmap, kMapLength);
   filter.load(offsetof(seccomp_data, args[3]));
   filter.keep_bits(MAP_ANONYMOUS | MAP_SHARED);
-  filter.when(MAP_ANONYMOUS, 1);
+  filter.when(MAP_ANONYMOUS, 5);
+  filter.load(offsetof(seccomp_data, args[0]));
+  filter.when(0, 3);
+  filter.load(offsetof(seccomp_data, args[0]) + 4);
+  filter.when(0, 1);
   filter.give(SECCOMP_RET_ALLOW);
+  filter.load(offsetof(seccomp_data, nr));
 
   // Only a clock that names a process needs us, until a rollback: see trap_processor_clocks().
   constexpr clockid_t kPlainClocks[] = {CLOCK_REALTIME,           CLOCK_MONOTONIC,

@@ -7,6 +7,7 @@
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/claimed_mappings.h"
 #include "run/runtime/mm/dead_mount.h"
+#include "run/runtime/mm/huge_heaps.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/mm/patch.h"
 #include "run/runtime/syscalls/inherited_calls.h"
@@ -443,6 +444,7 @@ static long remap(const SyscallArgs& call) {
   const size_t length = whole_pages(call.arguments[1]), wanted = whole_pages(call.arguments[2]);
   const int flags = static_cast<int>(call.arguments[3]);
   auto* const target = reinterpret_cast<char*>(flags & MREMAP_FIXED ? call.arguments[4] : 0);
+  make_way_beyond_break(target, wanted);
   const bool is_tracked = !mappings_in(start, 1).empty();
   if (!is_tracked && mappings_in(target, target ? wanted : 0).empty()) return call_now(call);
   if ((as_word(start) | as_word(target)) % kPage != 0 || wanted == 0 ||
@@ -559,6 +561,7 @@ long sys_remap_file_pages(const SyscallArgs& call) {
 }
 
 long give_up_cloning(const SyscallArgs& call) {
+  make_way_beyond_break(reinterpret_cast<void*>(call.arguments[1]), kPage);
   const long result = pass(call, "", "giving up checkpoints");
   AHEAD_PASS(result);
   program().unclonable = CloneObstacle::system_v_memory;

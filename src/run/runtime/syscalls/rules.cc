@@ -83,7 +83,7 @@ using enum Rule::Treatment;
 
 // clang-format off
 constexpr Rule kRules[] = {
-    // Memory. The filter lets private anonymous mmap through, and munmap, mprotect, msync and madvise nearly always.
+    // Memory. The filter lets private anonymous mmap with no address through, and munmap, mprotect, msync and madvise nearly always.
     OWN(harmless, brk), OWN(undoable, munmap) | kChangesOpenFiles | kFinishesWrites, OWN(harmless, mprotect),
     OWN(harmless, mremap), Rule{SYS_mincore, "mincore", untrapped, handle<sys_mincore>, "", true},
     BY(undoable, msync, sys_msync) | kFinishesWrites, OWN(waits, mlock),
