@@ -118,3 +118,9 @@ on 0.2. None failed. The job's seeds are those whose earlier failures were fixed
 
 Later runs, in which none failed: 120,000 seeds of `simulate-job` (40,000 from 300,001, 60,000 from 2,000,001 and 20,000 from 4,000,001),
 100,000 of `simulate-servers` from 1,000,001, and 20,000 from 3,000,001 of each of the other three, and of `simulate-servers` with leases.
+
+## The cap's count at the end
+
+Seed 7324113 failed with "the cap's count is off", and the simulator was wrong. It allowed the journal less than 1 KiB at the end, as room for the last batch boundary. But a colleague's warning closes a batch
+even while a slow reader takes the last output, and the supervisor does not stay to release an empty one. Nine of those made 1,280 bytes.
+The bound is gone. Every record that is left must now be a boundary, and the count must be their size to the byte, so a leak of a few bytes fails too.

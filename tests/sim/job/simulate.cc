@@ -32,6 +32,18 @@ void count_statistics() {
   count("processes rolled back", stats.at("processes_rolled_back"));
 }
 
+// A colleague's warning closes a batch even while the last output drains, and the supervisor does
+// not stay to release such empty ones. Nothing else may be left, or counted.
+void check_count_towards_cap() NO_LOCK_ANALYSIS {
+  const run::Journal& journal = run::job().journal;
+  uint64_t bytes = 0;
+  for (const run::Record* record = &journal.oldest(); record; record = record->next) {
+    expect(record->kind == run::Record::Kind::boundary, "the job has left a record unreleased");
+    bytes += sizeof(run::Boundary);
+  }
+  expect(run::job().checkpoint_bytes == 0 && journal.bytes() == bytes, "the cap's count is off");
+}
+
 class Scene {
  public:
   void play() {
@@ -49,8 +61,7 @@ class Scene {
     // Each name that is kept for a removed folder has one block, until the job ends.
     expect(history().blocks.size() == 1 + run::job().last_folder_names.count(),
            "the job's memory has leaked; its blocks have", sizes);
-    expect(run::job().checkpoint_bytes == 0 && run::job().journal.bytes() < kKiB,
-           "the cap's count is off");
+    check_count_towards_cap();
     witness_.check();
     demand_explanation([this](const char* name) { return final_content(name); });
   }
