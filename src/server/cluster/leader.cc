@@ -15,6 +15,9 @@ constexpr size_t kGroupsInFlight = 6;
 constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
 // Under a crowd, from the beginning of one to that of the next.
 constexpr auto kLongestCommitRound = 10ms, kLongestRollCallRound = 4ms;
+// What has gathered in a round is too large to ride in etcd. If the transaction did not wait for
+// its blob to be saved, those entries would stand still for a second round.
+constexpr auto kLongestWaitForBlobs = 6ms;
 constexpr auto kStandInFor = 30s;  // beside a server that has been well for that long
 constexpr int kMostDoublings = 7;
 constexpr const char* kAlone = "too many servers are silent, or stay out";
@@ -98,13 +101,14 @@ void Leader::end(Error why) {
 
 void Leader::commit_loop() {
   pthread_setname_np(pthread_self(), "committer");
-  for (Clock::time_point round;;) {
-    auto ready = take_ready();
+  for (Clock::time_point round, blobs_awaited_until;;) {
+    auto ready = take_ready(std::exchange(blobs_awaited_until, {}));
     if (!ready) return end(ready.error());
     const bool has_work = !ready->empty(), committed = !has_work || commit(std::move(*ready));
     if (has_work && committed) {
       crowd_.let_gather(round + kLongestCommitRound);
       round = Clock::now();
+      if (crowd_.is_there(round)) blobs_awaited_until = round + kLongestWaitForBlobs;
     }
 
     std::unique_lock lock(shared_->mutex);
@@ -161,9 +165,15 @@ void Leader::pack_loop() {
   }
 }
 
-Result<std::vector<Leader::Group>> Leader::take_ready() {
-  std::lock_guard packing(packing_);
-  const auto count = pack_and_ship();
+Result<std::vector<Leader::Group>> Leader::take_ready(Clock::time_point deadline) {
+  std::unique_lock packing(packing_);
+  auto count = pack_and_ship();
+  for (const size_t packed = groups_.size(); count && *count < packed && Clock::now() < deadline;) {
+    packing.unlock();
+    await_stir(deadline);
+    packing.lock();
+    count = ship();
+  }
   AHEAD_TRY(count);
   std::vector<Group> ready;
   for (; ready.size() < *count; groups_.pop_front()) ready.push_back(std::move(groups_.front()));
@@ -171,6 +181,13 @@ Result<std::vector<Leader::Group>> Leader::take_ready() {
   groups_in_flight_ = groups_.size();
   committing_ = !ready.empty();
   return ready;
+}
+
+void Leader::await_stir(Clock::time_point deadline) {
+  std::unique_lock lock(shared_->mutex);
+  committing_ = true;  // so new entries do not wake this thread, and large ones go to the packer
+  shared_->to_commit.wait_until(lock, deadline, [this] { return shared_->stirred; });
+  shared_->stirred = false;
 }
 
 // At its quota etcd would refuse to trim the log, or to choose a sequencer, and so never recover.
@@ -221,6 +238,10 @@ Leader::Group Leader::pack(Entries entries, Head after) {
 Result<size_t> Leader::pack_and_ship() {
   if (Entries entries = take_entries(); !entries.empty())
     packed_ = groups_.emplace_back(pack(std::move(entries), packed_)).record.end;
+  return ship();
+}
+
+Result<size_t> Leader::ship() {
   AHEAD_TRY(context_.blobs.own_status());
   std::optional<PeerView> view;
   size_t ready = groups_.size(), uncommitted_bytes = 0;

@@ -65,9 +65,12 @@ class Leader {
   void commit_loop();
   bool commit(std::vector<Group> groups);
   void pack_loop();
-  Result<std::vector<Group>> take_ready();
-  // Under `packing_`. Returns how many of the first groups are ready to commit.
+  // Packs the queue, and waits until the deadline for a majority to hold all that is packed.
+  Result<std::vector<Group>> take_ready(Clock::time_point deadline);
+  void await_stir(Clock::time_point deadline);
+  // Under `packing_`. These return how many of the first groups are ready to commit.
   Result<size_t> pack_and_ship();
+  Result<size_t> ship();
   bool can_pack() const;
   Entries take_entries();
   Group pack(Entries entries, Head after);
