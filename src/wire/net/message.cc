@@ -15,7 +15,8 @@
 namespace ahead::inline wire {
 namespace {
 
-constexpr size_t kWorthCompressing = 256;
+// Below this, zstd takes 17 us to save about as many bytes as the packet's headers have.
+constexpr size_t kWorthCompressing = 512;
 constexpr int kLevel = 1;
 // A commit waits for a large message to be packed and unpacked twice, so its pieces are worked on
 // side by side.
