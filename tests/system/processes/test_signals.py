@@ -1,6 +1,11 @@
 """Signals between a job's own processes cost no wait, and a rollback takes them back."""
+import ctypes
+import os
+import signal
+
 import pytest
 from harness import PROGRAMS, PYTHON, eventually, local
+from harness.rigs.guess import guessing_python
 from harness.stale import NEW, OLD, PAUSE, Stale, proc_file, processes
 
 OWN_SIGNALS = f"{PYTHON} -u {PROGRAMS}/own_signals.py"
@@ -60,3 +65,31 @@ os.setsid(); go, tell = os.pipe()
 if not (child := os.fork()): os.read(go, 1); os.path.exists("guess"); os._exit(os.getpgrp() == os.getpid())
 os.setpgid(child, child); print(os.getpgid(child) == child); os.write(tell, b"x"); print(os.wait()[1])'"""
     assert lab.client("client").run(script, "--chaos", "50").output == "True\n256\n"
+
+
+def test_a_pending_signal_that_merged_in_a_checkpoint_outlasts_a_rollback_under_a_debugger(lab):
+    """P1. The signal to the group reaches the first checkpoint too, and swallows the process's own as that is put back."""
+    stale = Stale(lab, guessing_python(lab, """
+def work():
+    os.setpgid(0, 0), libc.prctl(15, b"worker"), signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    os.kill(os.getpid(), signal.SIGUSR1), pause(), is_fresh(), pause()
+    calm = open("calm").read()
+    sys.stdin.readline(), print(calm.strip(), signal.SIGUSR1 in signal.sigpending())
+wait(fork(work))"""))
+    job, ptrace_seize = stale.job, 0x4206
+
+    def worker():
+        return next(pid for pid in processes(job) if proc_file(pid, "comm") == "worker\n")
+
+    os.killpg(os.getpgid(worker()), signal.SIGUSR1)
+    stale.office.link("--heal")
+    assert job.read_line() == "ready\n"
+    stale.office.link("--cut")
+    stale.centre.plain("echo changed >calm")
+    stale.go_on()
+    traced = worker()
+    assert ctypes.CDLL(None).ptrace(ptrace_seize, traced, None, None) == 0
+    stale.office.link("--heal")
+    assert os.waitpid(traced, 0)[1] == signal.SIGKILL
+    job.tell()
+    assert stale.heal().output.endswith("changed True\n")

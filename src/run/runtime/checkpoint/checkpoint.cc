@@ -54,12 +54,23 @@ bool can_be_cloned() { return find_obstacle() == CloneObstacle::none; }
 // What a clone does not inherit: timers, processor time, and what is kept in the job's memory.
 class Uninherited {
  public:
+  // Before the process's own pending signals are put back. One from outside that the clone has by
+  // now would swallow its like, and must not pass for the process's own: a rollback that cannot use
+  // ptrace would drop it. The supervisor sends a sibling's under this lock, and goes by `raised`.
+  void restore_raised() const {
+    constexpr uint64_t kMerging = (bit_of(kFirstRealTimeSignal) - 1) & ~kTimerSignals;
+    job().lock.acquire(program().real_pid);  // as in PendingSignals::save()
+    uint64_t pending = 0;
+    sys(SYS_rt_sigpending, &pending, sizeof pending);
+    process().raised = raised_ & ~(pending & kMerging);
+    unlock_job();
+  }
+
   void restore() {
     timers_.restore();
     plan_redelivery();
     program().used_before = process().past_usage.resources = used_;
     trap_processor_clocks();
-    process().raised = raised_;
     process().reaps_automatically = reaps_automatically_;
     publish_actions();
     own_terminal_if_no_relay();
@@ -107,6 +118,7 @@ bool clone_into(Checkpoint& checkpoint) {
     const pid_t before = program().real_pid;
     lock_pages_again();
     park();
+    state.restore_raised();
     forget_grants();
     resume_shared_signals(before);
     revive_threads();
