@@ -34,7 +34,7 @@ class TrialCheck:
     def findings(self):
         self.counts["operations"] += sum(len(actor["reports"]) for run in self.runs for actor in run["actors"])
         for check in (self.outcomes, self.output, self.values, self.logs, self.losses, self.order, self.locks, self.offsets, self.disks,
-                      self.bystander, self.times, self.walls, self.quota, self.spool):
+                      self.bystander, self.times, self.walls, self.quota, self.spool, self.overflows):
             for promises, sort, text in check():
                 if self.trial["kind"] in AIMS:
                     promises = " ".join(dict.fromkeys([*promises.split(), *AIMS[self.trial["kind"]].split()]))
@@ -149,6 +149,15 @@ class TrialCheck:
 
     def kept_reads(self):
         return [(step, step.thing, step.report["saw_kept"]) for step in self.history.steps.values() if "saw_kept" in step.report]
+
+    def overflows(self):
+        """Only a job's watch gets IN_Q_OVERFLOW, and at most once for each restart of its daemon."""
+        for run in self.runs:
+            heard = max((report.get("overflows", 0) for actor in run["actors"] for report in actor["reports"]), default=0)
+            self.counts["overflows of watches"] += heard
+            if heard and (run["mode"] == "plain" or
+                          heard > sum(fault["fatal"] for fault in self.faults_during(run["started"], run["ended"], run["client"]))):
+                yield "P195", "a watch overflowed without a restart", f"{heard} times, {self.context(run)}"
 
     def values(self):
         reads = self.history.reads + self.kept_reads()
