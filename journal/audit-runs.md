@@ -417,9 +417,9 @@ The audit has no option for sleep. So a wrapper set `sleep_after = "1s"`, paused
 
 | Promises | Finding | Run | Cause |
 |---|---|---|---|
-| P195 | A job's watcher heard 3 names of 20 and no overflow. Its daemon had been stopped twice in a second | Seed 1504 | watch4, which is new and **open**; its test fails 20 times in 20. `move_watches` tries once. If the new daemon ends meanwhile, it finds no path and removes the old watch all the same, so the program gets `IN_IGNORED`. A fix must keep the old watch for the next daemon |
-| P195 | A job's watcher missed just the six names that were saved while its daemon was replaced | Seed 1506 | Very likely the recorder's fault, as in seed 1301, and still **not mended**: the trial ignores `IN_Q_OVERFLOW` |
-| P15, P195 | A job's watcher was still waiting after 120 s. Its daemon had been replaced while the names were made | Seed 1502 | That fault of the recorder's, or watch4. The record cannot tell |
+| P195 | A job's watcher heard 3 names of 20 and no overflow. Its daemon had been stopped twice in a second | Seed 1504 | watch4, [since fixed](bugs/a-jobs-watch-was-lost-while-it-was-made-again.md); its test failed 20 times in 20. `move_watches` tries once. If the new daemon ends meanwhile, it finds no path and removes the old watch all the same, so the program gets `IN_IGNORED`. A fix must keep the old watch for the next daemon |
+| P195 | A job's watcher missed just the six names that were saved while its daemon was replaced | Seed 1506 | Very likely the recorder's fault, as in seed 1301, and since mended: the trial ignored `IN_Q_OVERFLOW` |
+| P15, P195 | A job's watcher was still waiting after 120 s. Its daemon had been replaced while the names were made | Seed 1502 | That fault of the recorder's, or [a rollback while the watch was being moved](bugs/a-jobs-watch-was-lost-while-it-was-made-again.md). The record cannot tell |
 | P5 | A bystander looked at its own unsaved edit 0.7 s after its daemon's return, and was rolled back | Seed 1502 | By the message and the time, rejoin1 or B13, which are **open**. Not reproduced |
 | P5 | A bystander was rolled back a second after its daemon returned with a cache that was older than the trial's folder, since that folder "was changed by root" | Seed 1502 | **Not proved.** Probably its own lookup in that cache was a wrong guess, and then P5 holds |
 

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include "run/supervisor/dead_watches.h"
 #include "run/supervisor/dying_processes.h"
 #include "run/supervisor/mappers.h"
 #include "run/supervisor/mount_writers.h"
@@ -119,7 +120,10 @@ bool DaemonLine::has_found_successor() {
   Result<Rejoined> joined = search_.get();
   if (!joined) abandon_job(joined.error().message);
   is_same_daemon_ = joined->client.welcome.segments_folder == client_.welcome.segments_folder;
-  if (!is_same_daemon_) former_mounts_[job().daemon.restarts > 0] = std::move(client_.mount_root);
+  if (!is_same_daemon_) {
+    note_new_mount_for_watches(client_, joined->client);
+    former_mounts_[job().daemon.restarts > 0] = std::move(client_.mount_root);
+  }
   ::shutdown(client_.socket.fd(), SHUT_RDWR);  // `ahead run` has the first one open too
   client_ = std::move(joined->client);
   passed_ = std::move(joined->passed);

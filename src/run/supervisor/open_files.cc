@@ -70,10 +70,9 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
   std::map<pid_t, pid_t> real_pids;
   std::map<pid_t, FilesInUse> listed;
   Position last_rollback = 0;
-  const dev_t former_device = device_ ?: job().settings.shown_device;
+  move_dead_watches();
   {
     const JobLock lock;
-    device_ = job().settings.device;
     last_rollback = job().journal.last_rollback;
     places = job().open_file_places;
     job().processes.for_each([&](const Process& process) REQUIRES_JOB_LOCK {
@@ -89,9 +88,7 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
   if (places.cwd_at == 0) return std::nullopt;
   std::erase_if(by_process_, [&](const auto& known) { return !real_pids.contains(known.first); });
   FilesInUse all;
-  std::vector<pid_t> watchers;
   for (const auto& [pid, real_pid] : real_pids) {
-    if (real_pid && device_ != former_device) watchers.push_back(real_pid);
     // If it cannot be read just now, as in execve, and has no list, it is taken to have what it
     // had.
     FilesInUse& files = by_process_[pid];
@@ -103,7 +100,6 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
     all.writable.insert(all.writable.end(), files.writable.begin(), files.writable.end());
     all.others.insert(all.others.end(), files.others.begin(), files.others.end());
   }
-  if (!watchers.empty()) move_watches_from(former_device, std::move(watchers));
   keep_distinct(all.writable, kMaxOpenFilesOfJob);
   std::erase_if(all.others, [&](Ino ino) { return std::ranges::binary_search(all.writable, ino); });
   keep_distinct(all.others, kMaxOpenFilesOfJob - all.writable.size());
@@ -118,7 +114,7 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
 }
 
 std::optional<OpenFiles> OpenFileSurvey::start_over() {
-  device_ = std::exchange(*this, {}).device_;
+  *this = {};
   std::optional<OpenFiles> files = take();
   if (files) files->has_rejoined = true;
   return files;

@@ -36,7 +36,6 @@ class OpenFileSurvey {
 
   void keep_mark(OpenFiles& files, uint64_t last_rollback);
 
-  dev_t device_ = 0;  // the mount's, at the last survey
   Mark mark_;
   std::map<pid_t, FilesInUse> by_process_;
   FilesInUse all_;

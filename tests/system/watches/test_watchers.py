@@ -2,7 +2,7 @@
 import os
 
 import pytest
-from harness import eventually, local
+from harness import Client, Job, Lab, eventually, local
 from harness.rigs import host_kernel as host_kernel_rig
 from harness.rigs.callers import python
 from harness.rigs.host import ALICE, EVE, Login, session
@@ -10,6 +10,27 @@ from harness.rigs.watches import STEPS, Watch
 from harness.stale import NEW, PAUSE, Stale
 
 host = host_kernel_rig.host
+DEEP = "deep/" * 30  # Finding it again takes a round trip for each level.
+CREATE, OVERFLOW = "0x100", "0x4000"
+
+
+def watch_deep_folder(lab: Lab, office: Client) -> Job:
+    """A job that prints the mask of each event."""
+    office.plain(f"mkdir -p {DEEP}")
+    job = office.start(python(lab, f"""
+        import ctypes, struct
+        libc = ctypes.CDLL(None)
+        events = libc.inotify_init()
+        print(libc.inotify_add_watch(events, b"{DEEP}", {CREATE}), flush=True)
+        while True:
+            print(hex(struct.unpack_from("4xI", os.read(events, 4096))[0]), flush=True)"""))
+    job.read_line()
+    return job
+
+
+def restart_into_an_outage(lab: Lab, office: Client) -> None:
+    office.daemon("stop"), office.link("--rtt", "200ms"), office.daemon("start"), office.link("--cut")
+    eventually(lambda: "no answer from the servers" in lab.logs()["office"])
 
 
 @pytest.mark.parametrize("author", ["a colleague", "a job"])
@@ -106,25 +127,50 @@ def test_a_jobs_watches_keep_their_numbers_and_are_told_of_each_gap(lab):
     job.finish()
 
 
-@pytest.mark.known_bug("watch4", controls=["control"])
-@pytest.mark.parametrize("ending", ["stop", "control"])
-def test_a_jobs_watch_outlasts_a_daemon_that_ends_while_the_watch_is_made_again(lab, ending):
+@pytest.mark.parametrize("ending", ["stop", "kill", "control"])
+@pytest.mark.parametrize("earlier_restarts", [0, 1])
+def test_a_jobs_watch_outlasts_a_daemon_that_ends_while_the_watch_is_made_again(lab, ending, earlier_restarts):
     office = lab.client("office", "1ms", settings=["read_leases = false"])
-    office.plain(f"mkdir -p {'deep/' * 30}")  # Finding it again takes a round trip for each level.
-    job = office.start(python(lab, """
-        import ctypes, struct
-        libc, IN_CREATE = ctypes.CDLL(None), 0x100
-        events = libc.inotify_init()
-        print(libc.inotify_add_watch(events, b"deep/" * 30, IN_CREATE), flush=True)
-        print(hex(struct.unpack_from("4xI", os.read(events, 4096))[0]))"""))
-    job.read_line(), office.daemon("stop"), office.link("--rtt", "200ms"), office.daemon("start"), office.link("--cut")
-    eventually(lambda: "no answer from the servers" in lab.logs()["office"])
-    if ending == "stop":
-        office.daemon("stop")
+    job = watch_deep_folder(lab, office)
+    for _ in range(earlier_restarts):
+        office.daemon("stop"), office.daemon("start")
+        assert job.read_line().strip() == OVERFLOW
+    restart_into_an_outage(lab, office)
+    if ending != "control":
+        office.daemon(ending)
     office.link("--heal"), office.link("--rtt", "1ms")
-    if ending == "stop":
+    if ending != "control":
         office.daemon("start")
-    assert job.read_line().strip() == "0x4000"  # IN_Q_OVERFLOW, and not IN_IGNORED
+    assert job.read_line().strip() == OVERFLOW
+    lab.client("farm").plain(f"touch {DEEP}new")
+    assert job.read_line().strip() == CREATE
+
+
+def test_a_jobs_watch_outlasts_an_outage_in_which_it_cannot_be_made_again(lab):
+    office = lab.client("office", "1ms", settings=["read_leases = false", 'patience = "2s"'])
+    job = watch_deep_folder(lab, office)
+    restart_into_an_outage(lab, office)
+    eventually(lambda: "gave up after" in lab.logs()["office"])
+    office.link("--heal"), office.link("--rtt", "1ms")
+    assert job.read_line().strip() == OVERFLOW
+
+
+def test_a_jobs_watches_outlast_rollbacks_while_they_are_made_again(lab):
+    office = lab.client("office", "20ms", settings=["read_leases = false"])
+    lab.client("farm").plain(f"mkdir -p {{0..3}}/{DEEP}")
+    job = office.start(python(lab, f"""
+        import ctypes, select, struct
+        libc, number = ctypes.CDLL(None), next((n for n in (1, 2, 3) if not os.fork()), 0)
+        events = libc.inotify_init()
+        libc.inotify_add_watch(events, b"%d/{DEEP}" % number, {CREATE})
+        os.write(1, b"set\\n")
+        while not select.select([events], [], [], 0.05)[0]:
+            os.stat("0")
+        os.write(1, b"%#x\\n" % struct.unpack_from("4xI", os.read(events, 4096)))
+        signal.pause()"""), "--chaos", "50")
+    assert [job.read_line().strip() for _ in range(4)] == ["set"] * 4
+    office.daemon("stop"), office.daemon("start")
+    assert [job.read_line().strip() for _ in range(4)] == [OVERFLOW] * 4
 
 
 def test_a_watcher_never_hears_of_a_guess(lab):

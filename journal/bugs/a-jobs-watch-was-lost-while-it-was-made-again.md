@@ -1,0 +1,23 @@
+# A job's watch was lost while it was being made again
+
+Bug: watch4. **Fixed.**
+
+**How it showed.** After two stops of its daemon in a second, a job's watcher got `IN_IGNORED` and heard no more. Another watcher hung after a restart, with no event at all.
+
+**Causes.** The supervisor moved the watches to the new mount in one try, from a list of processes that it had taken beforehand.
+
+| Fault | Result |
+|---|---|
+| It took any failure to find a directory for its absence, also when the daemon had ended again or an outage had outlasted `patience` | `IN_IGNORED` |
+| It held only the first and the latest dead mount, and Linux ends the watches of a mount that nobody holds | The same, from the third restart on |
+| A rollback gives a process another real pid. If that came while earlier processes' directories were being searched for, its watches were never moved | Silence for good |
+
+We found the third by reading, in search of the hang of [seed 1502](../audit-runs.md#the-checks-with-sleeping-volumes). It fits that record, which cannot prove it.
+
+**Fix.** A watch ends only if no call failed for an outage and the daemon still answers afterwards. Otherwise it stays, and the supervisor tries again at each housekeeping and holds its mount meanwhile.
+Checkpoints' clones are visited too, since they share the descriptor, and the list is taken again until it has nobody new. One volume's outage no longer keeps another's watches from moving.
+
+**Tests.** The three `test_a_jobs_watch*_outlast*_made_again`.
+
+The recorder's watcher ignored `IN_Q_OVERFLOW`, and so reported names that it had been told to look for. It now lists its folder once after each. An overflow is a finding unless the watcher is in a job
+whose daemon was restarted at least as often, and `IN_IGNORED` always is.
