@@ -17,6 +17,8 @@ We found the third by reading, in search of the hang of [seed 1502](../audit-run
 **Fix.** A watch ends only if no call failed for an outage and the daemon still answers afterwards. Otherwise it stays, and the supervisor tries again at each housekeeping and holds its mount meanwhile.
 Checkpoints' clones are visited too, since they share the descriptor, and the list is taken again until it has nobody new. One volume's outage no longer keeps another's watches from moving.
 
+The new test also showed a delay of 10 s, once in 20 runs. The supervisor waits that long for the job's own calls on watches, and one that was rolled back while it walked its path stayed counted. Only the kernel's part counts now.
+
 **Tests.** The three `test_a_jobs_watch*_outlast*_made_again`.
 
 The recorder's watcher ignored `IN_Q_OVERFLOW`, and so reported names that it had been told to look for. It now lists its folder once after each. An overflow is a finding unless the watcher is in a job

@@ -153,11 +153,6 @@ struct CallsHeld {
   }
 };
 
-// A process that is killed in such a call leaves it counted.
-void await_calls_on_watches() {
-  for (int looks = 0; job().mounts.calls_on_watches > 0 && looks < 1000; looks++) ::usleep(10'000);
-}
-
 class Mover {
  public:
   Mover(const Mounts& dead, const Mount& live) : dead_(dead), paths_(live.root) {}
@@ -167,6 +162,7 @@ class Mover {
     // A process may hand its descriptor on and end before its turn comes.
     constexpr int kMostRounds = 4;
     std::set<pid_t> visited;
+    await_calls_on_watches();  // one that began on a dead mount may be about to add its watch
     for (int round = 0; round < kMostRounds; round++) {
       const size_t before = visited.size();
       for (const pid_t process : real_processes()) {
@@ -189,6 +185,11 @@ class Mover {
       }
     });
     return all;
+  }
+
+  // A process that is killed in such a call leaves it counted.
+  void await_calls_on_watches() {
+    for (; job().mounts.calls_on_watches > 0 && looks_left_ > 0; looks_left_--) ::usleep(10'000);
   }
 
   void move_watches_of(pid_t process) {
@@ -241,6 +242,7 @@ class Mover {
   const Mounts& dead_;
   Paths paths_;
   bool has_left_any_ = false;
+  int looks_left_ = 1000;
 };
 
 // These are the main thread's, but for the count.
@@ -273,8 +275,6 @@ void move_dead_watches() {
   auto held = std::exchange(all.is_live_new, false) ? std::make_shared<CallsHeld>() : nullptr;
   all.under_way++;
   auto task = [dead = all.dead, live = all.live, held = std::move(held)]() mutable {
-    // A call that began on a dead mount may be about to add its watch.
-    await_calls_on_watches();
     const bool is_done = Mover(dead, *live).move_all();
     for (const auto& mount : dead) mount->has_no_watches = is_done;
     held.reset();

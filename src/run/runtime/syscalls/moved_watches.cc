@@ -104,10 +104,8 @@ long translate_what_was_read(int fd, const SyscallArgs& call, long count) {
   return scatter(bytes, parts) ?: std::ssize(bytes);
 }
 
-long change_watch(const SyscallArgs& call, long (*make_call)(const SyscallArgs&)) {
-  if (job().mounts.moves_of_watches > 0) return kRestart;
+long remove_watch(const SyscallArgs& call, long (*make_call)(const SyscallArgs&)) {
   long result = make_call(call);
-  if (call.number == SYS_inotify_add_watch) return shown_watch(static_cast<int>(result));
   for (int generation = 1; result == -EINVAL && generation < kWatchGenerations; generation++) {
     const int watch = watch_of_generation(static_cast<int>(call.arguments[1]), generation);
     result = make_call(syscall_args(call.number, call.arguments[0], watch));
@@ -115,7 +113,9 @@ long change_watch(const SyscallArgs& call, long (*make_call)(const SyscallArgs&)
   return result;
 }
 
-long await_moves() {
+}  // namespace
+
+long await_moves_of_watches() {
   if (job().mounts.moves_of_watches == 0) return 0;
   return with_job_lock([]() REQUIRES_JOB_LOCK {
     return job().mounts.moves_of_watches > 0
@@ -124,14 +124,11 @@ long await_moves() {
   });
 }
 
-}  // namespace
-
 long call_with_moved_watches(const SyscallArgs& call, long (*make_call)(const SyscallArgs&)) {
-  if (call.number == SYS_inotify_add_watch || call.number == SYS_inotify_rm_watch) {
-    AHEAD_PASS(await_moves());
-    job().mounts.calls_on_watches++;
-    const long changed = change_watch(call, make_call);
-    return job().mounts.calls_on_watches--, changed;
+  if (call.number == SYS_inotify_add_watch) return shown_watch(static_cast<int>(make_call(call)));
+  if (call.number == SYS_inotify_rm_watch) {
+    AHEAD_PASS(wait_until_committed("inotify_rm_watch"));
+    return call_between_moves([&] { return remove_watch(call, make_call); });
   }
   const long result = make_call(call);
   if (job().daemon.restarts == 0 || (call.number != SYS_read && call.number != SYS_readv) ||

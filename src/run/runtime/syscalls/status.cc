@@ -9,6 +9,7 @@
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/moved_watches.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/cwd.h"
@@ -423,8 +424,9 @@ long sys_watch(const SyscallArgs& call) {
   if (found < 0 || !target.in_share) {
     if (found == 0 && is_own_or_declared(target.zone)) job().local.has_lost_privacy = true;
     const char* const roles[2][2] = {{"---dl", "---dp"}, {"-l", "-p"}};
-    return pass(call, roles[is_inotify][follows],
-                is_inotify ? "inotify_add_watch" : "fanotify_mark");
+    const char* const reason = is_inotify ? "inotify_add_watch" : "fanotify_mark";
+    AHEAD_PASS(wait_until_files_committed(reason));
+    return call_between_moves([&] { return pass(call, roles[is_inotify][follows], reason); });
   }
   Path& path = target.buffers[0];
   if (target.is_folder()) {
@@ -437,10 +439,12 @@ long sys_watch(const SyscallArgs& call) {
   SyscallArgs on_mount = call;
   on_mount.arguments[is_inotify ? 1 : 4] = as_word(path.c_str());
   const MayWaitOnMount waiting;
-  if (!would_watch_stay_silent(target.buffers[1])) return call_on_files(on_mount);
-  set_path_of_mirror(path, target.inode.ino);
-  const long watch = is_inotify ? call_on_files(on_mount) : -EOPNOTSUPP;
-  return watch == -EOPNOTSUPP ? refuse_watch() : watch;
+  return call_between_moves([&] {
+    if (!would_watch_stay_silent(target.buffers[1])) return call_on_files(on_mount);
+    set_path_of_mirror(path, target.inode.ino);
+    const long watch = is_inotify ? call_on_files(on_mount) : -EOPNOTSUPP;
+    return watch == -EOPNOTSUPP ? refuse_watch() : watch;
+  });
 }
 
 long sys_statfs(const SyscallArgs& call) {
