@@ -318,6 +318,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Form form, uint64_t cost) {
   checkpoint = &added;
   first_effect = 0;
   checkpoints_taken++;
+  last_checkpoint_at = added.at;
   job().checkpoints.push(added);
   job().checkpoint_count++;
   added.set_cost(cost);

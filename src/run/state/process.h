@@ -300,6 +300,7 @@ struct Process {
   Position looked_in_own_proc = 0;   // the supervisor may look there again until this is confirmed
   Checkpoint* checkpoint = nullptr;  // the newest
   uint32_t checkpoints_taken = 0;
+  Position last_checkpoint_at = 0;  // even if it has been discarded, since its clone dies later
   NextCheckpoint next_checkpoint;
   uint32_t rollback_count = 0;  // rollbacks, less the checkpoints that it has got past since
   // It guesses none of its next few facts. They may be new ones each time, and never become

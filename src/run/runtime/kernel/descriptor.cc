@@ -170,9 +170,13 @@ void forget(int fd, Descriptor becomes) {
   Description* locks = ino == Ino::none ? nullptr : find_process_locks(ino);
   if (locks && closed.flags() & O_PATH) locks = nullptr;
   const bool last = closed.shared && !is_held(*closed.shared, fd);
+  const bool is_new_and_unseen = closed.kind == Descriptor::Kind::outside && closed.shared &&
+                                 !closed.shared->pipe && !closed.shared->has_outside_peer &&
+                                 closed.shared->opened_at > actor().last_checkpoint_at;
   // A checkpoint keeps it open, so that must go before anything that follows reaches the world.
   const bool kept = touches_outside() && closed.kind != Descriptor::Kind::share &&
-                    closed.kind != Descriptor::Kind::harmless && actor().checkpoint;
+                    closed.kind != Descriptor::Kind::harmless && actor().checkpoint &&
+                    !is_new_and_unseen;
   if (locks || last || kept) {
     const JobLock lock;
     if (locks) locks->release(actor(), process());

@@ -137,6 +137,7 @@ long sys_close(int fd) {
   AHEAD_PASS(await_saving_before_close(fd));
   AHEAD_PASS(keep_in_epoll(fd));
   keep_for_other_threads(fd, fd);
+  prepare_to_end_connection(fd);
   // A checkpoint that has died may have been told of a failed write in our stead. fsync tells
   // again.
   const Descriptor& file = descriptor(fd);

@@ -37,6 +37,22 @@ bool is_unseen_description(int fd) {
          opened->opened_at > (process().checkpoint ? process().checkpoint->at : process().born_at);
 }
 
+void prepare_to_end_connection(int fd) {
+  Description* const socket = descriptor(fd).shared;
+  if (!socket || !socket->has_outside_peer || descriptor(fd).kind != Descriptor::Kind::outside ||
+      !is_committed() || thread().waits_at_end || program().borrows_memory ||
+      is_held(*socket, fd) || kernel_option(fd, SOL_SOCKET, SO_TYPE) == 0)
+    return;
+  const JobLock lock;
+  // The supervisor has a copy of a former channel, and of a socket that has been read ahead.
+  const bool was_lent = socket->pipe || socket->is_counted || socket->tcp.last_read_ahead != 0;
+  if (was_lent || socket->holders != 1 || socket->released.at() != 0 ||
+      socket->opened_at <= std::max(process().last_checkpoint_at, process().born_at))
+    return;
+  process().expire_checkpoint();
+  socket->has_outside_peer = false;
+}
+
 long ask_about_network(const SyscallArgs& call) {
   const long* a = call.arguments;
   const auto fd = static_cast<int>(a[0]);

@@ -18,5 +18,9 @@ inline bool is_own_setting(int fd) {
 // For bind, connect, sendto and recvmsg. kUseMount unless the call only asks the kernel about this
 // machine's addresses and routes.
 long ask_about_network(const SyscallArgs& call);
+// Just before the kernel's close. If nothing else has ever had this socket and the process is
+// committed, its peer sees the end at once. So that close is no held effect, for which the
+// process's next connect and next change would wait behind all that its siblings have on the way.
+void prepare_to_end_connection(int fd);
 
 }  // namespace ahead::run
