@@ -16,4 +16,7 @@ Every backup is now format 4, which 989d9ddd reads. A full backup used not to re
 **Restores.** The steps that decide whether a volume has survived, and that make it, stay on one thread and in their order. Only the filling runs beside others, and a volume waits for the one above it.
 Each volume's restore used to read the whole backup's tree three times, which is quadratic in the number of volumes. It now reads only its own pieces.
 
+**A group that is down** cost `--patience` once, and then 2 s for each further volume, one after another. With 16 volumes and 3 s of patience, a backup took 33.3 s. Trying them `--parallel` at a time made that 7.2 s (three runs each, within 0.1 s).
+To give up on the whole group after one volume would be quicker still, but would leave out volumes that are up. 1,000 volumes still cost four minutes, or half a minute with `--parallel 64`.
+
 **Not built.** A restore from a pipe: it verifies everything before it changes anything, and reads blocks in the order of the files. One volume is still one stream.

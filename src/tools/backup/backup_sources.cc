@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "tools/backup/restore.h"
+#include "tools/backup/volume_tasks.h"
 #include "tools/control/cuts.h"
 #include "tools/control/snapshots.h"
 #include "tools/control/volumes.h"
@@ -56,16 +57,45 @@ void leave_out(const VolumeEntry& volume, const std::string& why, BackupSources&
   sources.lacking.push_back(volume);
 }
 
+// Tries the volumes of a group that seems to be down, briefly and several at once. Each of them may
+// be up all the same. Notes why those that stay silent are left out.
+Status find_silent(const Arguments& arguments, std::span<const VolumeEntry> volumes, GroupId group,
+                   Clock::duration patience, std::map<VolumeId, std::string>& silent) {
+  const auto parallel = parallel_volumes(arguments);
+  AHEAD_TRY(parallel);
+  VolumeTasks tasks(*parallel);
+  for (const VolumeEntry& volume : volumes) {
+    if (volume.group != group) continue;
+    AHEAD_TRY(tasks.await_turn());
+    const auto reach = [&arguments, patience, id = volume.id](const std::stop_token&) -> Status {
+      const auto began = Clock::now();
+      const auto link = reach_as_administrator(arguments, id, patience);
+      return link || Clock::now() - began < patience ? Status() : link.error();
+    };
+    tasks.start(volume.path, reach, [&silent, id = volume.id](const Status& answered) {
+      if (!answered) silent[id] = answered.error().message;
+      return Status();
+    });
+  }
+  return tasks.await_all();
+}
+
 // A group that is down takes --patience only once, however many volumes it has.
-Status find_those_up(const Arguments& arguments, const std::vector<VolumeEntry>& volumes,
+Status find_those_up(const Arguments& arguments, std::span<const VolumeEntry> volumes,
                      BackupSources& sources) {
   const auto whole_patience = arguments.duration("--patience");
   AHEAD_TRY(whole_patience);
-  for (const VolumeEntry& volume : volumes) {
+  const auto brief = std::min<Clock::duration>(*whole_patience, 2s);
+  std::map<VolumeId, std::string> silent;
+  for (size_t i = 0; i < volumes.size(); i++) {
+    const VolumeEntry& volume = volumes[i];
+    if (silent.contains(volume.id)) {
+      leave_out(volume, silent.at(volume.id), sources);
+      continue;
+    }
     const bool is_suspect =
         std::ranges::count(sources.lacking, volume.group, &VolumeEntry::group) > 0;
-    const Clock::duration patience =
-        is_suspect ? std::min<Clock::duration>(*whole_patience, 2s) : *whole_patience;
+    const Clock::duration patience = is_suspect ? brief : *whole_patience;
     const auto began = Clock::now();
     const auto link = reach_as_administrator(arguments, volume.id, patience);
     if (link) {
@@ -75,6 +105,8 @@ Status find_those_up(const Arguments& arguments, const std::vector<VolumeEntry>&
     const bool has_given_up = Clock::now() - began >= patience;
     if (!has_given_up || volumes.size() == 1 || volume.id == VolumeId::root) return link.error();
     leave_out(volume, link.error().message, sources);
+    if (!is_suspect)
+      AHEAD_TRY(find_silent(arguments, volumes.subspan(i + 1), volume.group, brief, silent));
   }
   return {};
 }
