@@ -21,6 +21,11 @@ Our first test expected a removed file to count for the snapshot before its remo
 A date alone would fall to whoever can set the servers' clocks, so a lock also counts down running time, as `--keep-for` does. A deletion's first step in the volume is to erase its copy of its own name, so that is what its sequencer refuses.
 A table that merely moves the volume to a new generation would have had the servers remove the old store. They now set one aside that has a lock and was not handed over.
 
+## What a restore leaves out
+
+A restore brought back neither locked snapshots nor reservations, and said nothing. A backup holds no snapshots, so there is nothing to lock. A reservation could be set again, but the new disks may be smaller,
+and the volumes that are restored after it would then get `ENOSPC`. So a backup notes both, and the restore names each one that the volume now lacks.
+
 ## Rollback
 
 | Option | Why not |

@@ -226,6 +226,7 @@ Result<bool> try_to_back_up(const Arguments& arguments, const Fd& stream) {
     const auto link = reach_as_administrator(arguments, id);
     AHEAD_TRY(link);
     AHEAD_TRY(assign(head.settings.emplace_back(), read_settings(**link, id)));
+    head.settings.back().reserved_bytes = source.volume().reserved_bytes;
   }
   AHEAD_TRY(writer->add(head));
   const bool reads_live = std::ranges::any_of(sources, &BackupSource::is_live);

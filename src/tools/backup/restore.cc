@@ -188,6 +188,7 @@ class ShareRestore {
   }
 
   Status set_as_in_backup(VolumeId id, const BackupVolume& volume) {
+    if (!with_settings_.insert(id).second) return {};
     const auto head = backup_.newest().first_piece();
     AHEAD_TRY(head);
     const auto saved = std::ranges::find(head->settings, volume.root, &VolumeSettings::root);
@@ -197,10 +198,16 @@ class ShareRestore {
                      "schedules: set them again.\n";
       return {};
     }
-    if (saved->limits.empty() && saved->schedules.empty()) return {};
+    const bool may_lack_some = !saved->locks.empty() || saved->reserved_bytes > 0;
+    if (saved->limits.empty() && saved->schedules.empty() && !may_lack_some) return {};
     const auto link = reach_as_administrator(arguments_, id);
     AHEAD_TRY(link);
-    return restore_settings(**link, *saved, volume.path);
+    AHEAD_TRY(restore_settings(**link, *saved, volume.path));
+    if (!may_lack_some) return {};
+    const auto all = table();
+    AHEAD_TRY(all);
+    const bool has_reservation = all->find(id) && all->find(id)->reserved_bytes > 0;
+    return tell_what_is_not_restored(**link, *saved, volume.path, has_reservation);
   }
 
   // A shared host's credentials may still name a volume that had been deleted, or that is not
@@ -540,6 +547,7 @@ class ShareRestore {
   std::atomic<uint64_t> names_ = 0;
   std::vector<std::string> passed_over_;
   std::map<VolumeId, const BackupVolume*> done_;
+  std::set<VolumeId> with_settings_;
   std::vector<VolumeEntry> lacking_;  // that the share has, and the backup does not
 };
 

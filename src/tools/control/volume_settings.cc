@@ -2,6 +2,8 @@
 
 #include <iostream>
 
+#include "base/units.h"
+
 namespace ahead::tools {
 
 Result<VolumeSettings> read_settings(client::DirectLink& link, VolumeId volume) {
@@ -16,6 +18,9 @@ Result<VolumeSettings> read_settings(client::DirectLink& link, VolumeId volume) 
   }
   for (const SnapshotSchedule& one : snapshots->snapshots->schedules)
     settings.schedules.push_back({one.name, one.every, one.keep});
+  for (const VolumeSnapshot& one : snapshots->snapshots->snapshots) {
+    if (one.is_locked()) settings.locks.push_back({one.name, one.locked_until});
+  }
   return settings;
 }
 
@@ -37,6 +42,23 @@ Status restore_settings(client::DirectLink& link, const VolumeSettings& saved,
               << (set.error().code == EMLINK ? "its other schedules keep too many snapshots"
                                              : "its root has a .snapshot of its own")
               << ".\n";
+  }
+  return {};
+}
+
+Status tell_what_is_not_restored(client::DirectLink& link, const VolumeSettings& saved,
+                                 const std::string& path, bool has_reservation) {
+  const auto present = read_settings(link, volume_of(link.welcome().root.ino));
+  AHEAD_TRY(present);
+  for (const SnapshotLock& lock : saved.locks) {
+    if (std::ranges::count(present->locks, lock.name, &SnapshotLock::name) > 0) continue;
+    std::cerr << "/" << path << " had the snapshot " << lock.name << ", locked until "
+              << format_date(lock.until)
+              << ". A backup holds no snapshots, so neither it nor its lock has been restored.\n";
+  }
+  if (saved.reserved_bytes > 0 && !has_reservation) {
+    std::cerr << "/" << path << " had " << format_size(saved.reserved_bytes)
+              << " reserved, and now has none: set that again with `ahead volume reserve`.\n";
   }
   return {};
 }

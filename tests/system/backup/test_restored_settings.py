@@ -48,3 +48,19 @@ def test_a_restore_says_that_a_volume_is_on_another_group(lab):
     ahead(f"backup {lab.folder} file", lab.scratch)
     with Lab() as new:
         assert "/chip was on group 2, which this cluster lacks" in ahead(f"restore {new.folder} file", lab.scratch).errors
+
+
+@pytest.mark.parametrize("credentials", ["the cluster's", "a backup's"])
+def test_a_restore_names_the_locked_snapshots_and_reservations_that_it_leaves_out(lab, credentials):
+    lab.volume("create", "chip"), lab.volume("create", "home")
+    ahead(f"volume reserve {lab.folder} home 64MiB")
+    for name in "tapeout", "unlocked":
+        ahead(f"snapshot create {lab.folder} chip {name}")
+    ahead(f"snapshot lock {lab.folder} chip tapeout --for 30d")
+    ahead(f"user add {lab.folder} tape --backup --out tape", lab.scratch)
+    ahead(f"backup {'tape' if 'backup' in credentials else lab.folder} file", lab.scratch)
+    with Lab() as new:
+        snapshot, reservation = sorted(ahead(f"restore {new.folder} file", lab.scratch).errors.splitlines())
+        assert snapshot.startswith("/chip had the snapshot tapeout, locked until ")
+        assert reservation.startswith("/home had 64.0 MiB reserved") and "ahead volume reserve" in reservation
+    assert ahead(f"restore {lab.folder} file --volume home", lab.scratch).errors == "", "that volume still has its reservation"
