@@ -51,6 +51,20 @@ second. A rule needs evidence from somewhere else. Each of these was worked out 
 | A process that outlives the server, reads where its member's log ends, and tells one peer | Exact, and sound unless the operator later vouches while that peer is cut off. But it covers only a killed process, not a crashed machine, and puts a third process with keys on each server. |
 | Take the vote from a server that has long been silent | Sound, and it covers the likeliest case: one machine is dead for days and another reboots. But the two that remain are then both needed, so a lost disk is fatal where the third's return would have mended it. `ahead cluster remove` leaves that choice to the operator. |
 
+## Vouching from the operator's machine
+
+At first the operator's word was only a file, `data/vouch`. In a trial of a power cut that killed one server, that meant a login on each of the other two, and nothing said what was being risked.
+`ahead cluster vouch` now sends the word to the peer port. These choices were made on paper:
+
+| Choice | Why |
+|---|---|
+| Only a server that asks for the word takes it | It asks when it waits for a silent server and nothing speaks against its own disk. So the command cannot override a sign of an old disk. That still takes the file, and a restart |
+| The word is kept in memory, and dropped when the server's admission ends | A word that outlasted this start could vouch for a disk that is rolled back later |
+| Without `--disks-are-current` it only says which disks are meant, and fails | A wrong word can lose saved writes, and no server can check it |
+| It returns once the group has a sequencer | The operator wants to know that the share is back, and not that a message arrived |
+
+`test_vouching.py` cuts the power twice, to show that the word counts for one start. No recorded history uses the command.
+
 ## What was seen
 
 - `test_a_server_that_has_forgotten_stays_out_while_another_is_down` builds the fatal case for an empty disk, a copy and
