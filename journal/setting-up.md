@@ -31,3 +31,6 @@ The version comes from `etcd --version`, since a member tells its own only once 
 Of 25 ways to save or type a `client.toml`, none was misread: the parser takes a byte order mark and Windows' line ends. But a no-break space or a lone carriage return got only what the parser had
 expected there. Those, curly quotes and UTF-16 are now named, and any other mistake is shown with its line. `"10 gb"` is a size. `"fs1:7440, fs2:7440"` used to pass for one
 host, which then never answered, and is now a mistake.
+
+A second run, of 49 variants of a client's and a server's file, found no misreading either. But 27 values typed as a person might type them found four kinds. `"$HOME/share"`, `"~"` and `"~ann/share"` named directories beside the file.
+`standby_log = 64` was 64 bytes. `patience = "500ms"` was cut down to 0, and `["gdb, strace"]` was one program. `~` is now the home directory, the timeout is rounded up, and the rest are refused with their line.

@@ -2,11 +2,13 @@
 
 #include <toml++/toml.h>
 
+#include <cctype>
 #include <cerrno>
 #include <filesystem>
 #include <set>
 
 #include "base/fd.h"
+#include "base/limits.h"
 #include "base/log.h"
 #include "base/units.h"
 
@@ -16,7 +18,18 @@ namespace {
 
 std::string with_home(const std::string& path) {
   const char* home = std::getenv("HOME");
-  return home && path.starts_with("~/") ? home + path.substr(1) : path;
+  return home && (path + "/").starts_with("~/") ? home + path.substr(1) : path;
+}
+
+// Each of these would pass for the name of a directory beside the file.
+const char* slip_in(const std::string& path) {
+  if (path.empty()) return "must not be empty";
+  if (path.starts_with(' ') || path.ends_with(' ')) return "begins or ends with a space";
+  if (path.starts_with('$') || path.find("/$") != path.npos)
+    return "has a variable, which is not expanded: write the path out, or begin it with ~/";
+  if (path.starts_with('~') && !(path + "/").starts_with("~/"))
+    return "may begin with ~/, but not with ~USER: write the path out";
+  return nullptr;
 }
 
 // The parser says what it expected, which is no help where the cause cannot be seen in an editor.
@@ -122,9 +135,13 @@ void ConfigFile::read(const std::string& key, std::vector<std::string>& values) 
 void ConfigFile::read_size(const std::string& key, uint64_t& bytes) {
   const toml::node* node = state_->take(key);
   if (!node) return;
-  if (node->is_integer()) return read(key, bytes);
-  const auto size = parse_size(node->value_or(""));
+  const std::string text =
+      node->is_integer() ? concat(node->as_integer()->get()) : node->value_or("");
+  const auto size = parse_size(text);
   if (!size) return reject(key, R"(must be a size such as "32MiB")");
+  // Whoever writes 64 means MiB or GiB, and would get 64 bytes.
+  if (*size > 0 && *size < 64 * kKiB && std::isdigit(static_cast<unsigned char>(text.back())))
+    return reject(key, concat("needs a unit, as in \"", text, "MiB\""));
   bytes = *size;
 }
 
@@ -132,7 +149,7 @@ void ConfigFile::read_path(const std::string& key, std::string& path) {
   namespace stdfs = std::filesystem;
   read(key, path);
   if (!has(key)) return;
-  if (path.empty()) return reject(key, "must not be empty");
+  if (const char* const slip = slip_in(path)) return reject(key, slip);
   path = (stdfs::absolute(state_->path).parent_path() / with_home(path)).lexically_normal();
 }
 

@@ -41,7 +41,9 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
   file->read("clock_keeps_running", config.clock_keeps_running);
   file->read("syncfs_may_miss_writes", config.syncfs_may_miss_writes);
   file->read("read_only", config.read_only);
-  file->read("patience", config.patience);
+  std::chrono::nanoseconds patience = config.patience;
+  file->read("patience", patience);
+  config.patience = std::chrono::ceil<std::chrono::seconds>(patience);  // "500ms" is not 0
   file->read("private_folders", config.private_folders);
   for (const std::string& path : config.private_folders) {
     if (!path.starts_with('/') && !path.starts_with("~/"))
@@ -53,8 +55,8 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
   size_t listed_bytes = 0;
   for (const std::string& name : config.plain_programs) {
     listed_bytes += name.size() + 1;
-    if (name.empty() || name.find('/') != name.npos)
-      file->reject("plain_programs", "must each be a program's name, without its folder");
+    if (name.empty() || name.find_first_of("/,") != name.npos)
+      file->reject("plain_programs", "must each be one program's name, without its folder");
   }
   if (listed_bytes >= kMaxPath) file->reject("plain_programs", "is too long");
   if (config.servers.empty()) file->reject("servers", "must name at least one server");

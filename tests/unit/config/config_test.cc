@@ -60,6 +60,25 @@ TEST(Config, ReadsWhatWindowsSavesOrSaysWhatItHasDone) {
   EXPECT_THAT(mistake("port=1\r\ndata = /var/lib\r\n"), EndsWith("in `data = /var/lib`"));
 }
 
+TEST(Config, RefusesAPathThatOnlyAShellWouldUnderstand) {
+  for (const std::string path : {"$HOME/d", "${HOME}/d", "/scratch/$USER"})
+    EXPECT_THAT(mistake("data='" + path + "'"), HasSubstr(":1: 'data' has a variable"));
+  EXPECT_THAT(mistake("data='~ann/d'"), HasSubstr("~USER"));
+  EXPECT_THAT(mistake("data=' /d'"), HasSubstr("a space"));
+  EXPECT_EQ(load("data='/home/host$/d~'")->data, "/home/host$/d~");
+  ::setenv("HOME", "/home/ann", 1);
+  EXPECT_EQ(load("data='~'")->data, "/home/ann");
+}
+
+TEST(Config, RefusesASmallSizeWithoutAUnit) {
+  for (const std::string size : {"64", "'64'"})
+    EXPECT_THAT(mistake("data='d'\ncache=" + size), HasSubstr(":2: 'cache' needs a unit"));
+  EXPECT_THAT(mistake("data='d'\ncache=-1"), HasSubstr("must be a size"));
+  EXPECT_EQ(load("data='d'\ncache='64B'")->cache, 64);
+  EXPECT_EQ(load("data='d'\ncache=0")->cache, 0);
+  EXPECT_EQ(load("data='d'\ncache=1073741825")->cache, 1073741825);
+}
+
 TEST(Config, NamesTheLineOfAMistake) {
   EXPECT_THAT(mistake("\ndta='d'"), EndsWith(":2: unknown key 'dta'"));
   EXPECT_THAT(mistake("data='d'\n[cluster]\npears=[]"),
