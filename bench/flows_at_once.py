@@ -11,7 +11,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from measure import Times
+from measure import RTT, Times, milliseconds
 from real_flows import FLOWS, home_of, run_once
 
 from harness import Lab
@@ -25,7 +25,7 @@ def run_here(flow, options):
         if options.private_home:
             options.flags = ["--private", str(home_of(lab, flow, "share"))]
         try:
-            run_once(lab, options, flow, flow, lab.client("centre", mbit=0), *rows)
+            run_once(lab, options, flow, flow, lab.client("centre", mbit=0), *rows, options.rtt)
         except AssertionError as why:
             print(f"{flow}: {why}", file=sys.stderr)
             trouble = "WRONG" if str(why).startswith("WRONG") else "TIMEOUT" if str(why).startswith("still running") else "FAILED"
@@ -39,7 +39,7 @@ def run_here(flow, options):
 def run_apart(flow, options):
     """Even the clearing up has a limit, since a build server that is stuck does not stop when asked."""
     command = [sys.executable, __file__, "--only", flow, "--launcher", options.launcher, "--patience", str(options.patience)]
-    command += ["--private-home"] * options.private_home
+    command += ["--private-home"] * options.private_home + ["--rtt", options.rtt, *(f"--set={line}" for line in options.set)]
     done = subprocess.run(["timeout", "-s", "KILL", str(4 * options.patience), *command], stdout=subprocess.PIPE, text=True)
     return done.stdout.strip() or f"{flow} FAILED -"
 
@@ -50,6 +50,8 @@ def main():
     parser.add_argument("--patience", type=float, default=30, help="seconds after which a step on the share is given up")
     parser.add_argument("--launcher", choices=["shell", "run"], default="shell")
     parser.add_argument("--private-home", action="store_true", help="declare the home folder private, with the tool's cache")
+    parser.add_argument("--rtt", default=milliseconds(RTT))
+    parser.add_argument("--set", action="append", default=[], metavar="LINE", help="of the engineer's client.toml")
     parser.add_argument("--only", choices=FLOWS, metavar="FLOW")
     options = parser.parse_args(namespace=argparse.Namespace(flags=[]))
     if options.only:

@@ -25,7 +25,7 @@ def parse_options():
     parser.add_argument("--jobs", type=int, default=CORES, help="for make")
     parser.add_argument("--chaos", metavar="PERCENT", help="fail this share of the flows' guesses on purpose, to check their answers")
     parser.add_argument("--launcher", choices=["shell", "run"], default="shell", help="for the flows")
-    parser.add_argument("--set", action="append", default=[], metavar="LINE", help="of the client.toml of main-job's engineer")
+    parser.add_argument("--set", action="append", default=[], metavar="LINE", help="of the client.toml for main-job and the flows")
     parser.add_argument("--patience", type=float, default=300, help="seconds after which a flow counts as failed")
     parser.add_argument("--out", type=Path, default=ROOT / "build/bench", help="for NAME.json and the plots")
     options = parser.parse_args()

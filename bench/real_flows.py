@@ -42,10 +42,10 @@ def home_of(lab, name, side):
     return lab.scratch / f"{name}-{side}-home"
 
 
-def run_once(lab, options, flow, name, centre, cold, edited):
+def run_once(lab, options, flow, name, centre, cold, edited, rtt=milliseconds(RTT)):
     here, there = (Side(flow, home_of(lab, name, side)) for side in ("local", "share"))
     twin = Twin(lab, name, lambda folder: local(here("create"), folder), centre)
-    office = lab.client(f"office-{name}", milliseconds(RTT))
+    office = lab.client(f"office-{name}", rtt, settings=options.set)
     try:
         for edit, row in enumerate([cold, edited]):
             if edit:
