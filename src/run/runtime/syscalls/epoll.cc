@@ -205,6 +205,11 @@ bool has_outside_members(int epoll) {
          (!set.epoll_set && program().has_outsiders_in_epoll);
 }
 
+bool has_had_kernel_members(int epoll) {
+  const Descriptor& set = descriptor(epoll);
+  return !set.epoll_set || set.shared->handed_over || set.shared->given_memberships != 0;
+}
+
 long sys_epoll_create1(int flags) {
   OwnedFd made(sys(SYS_epoll_create1, flags));
   AHEAD_PASS(made.get());

@@ -27,5 +27,7 @@ long hand_over_inherited_epolls();
 long keep_in_epoll(int fd);
 // Whether a wait on the set may tell that an outsider has sent nothing.
 bool has_outside_members(int epoll);
+// False if it has only ever had Interests.
+bool has_had_kernel_members(int epoll);
 
 }  // namespace ahead::run

@@ -186,7 +186,12 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
       must_order = true, (is_listener ? stops_clock : times_answer) |= is_timed;
   }
   if (times_answer) AHEAD_PASS(await_shown_output());
-  if (any_theirs) AHEAD_PASS(await_held_streams());
+  // An event loop that serves only the job's own pipes still polls its set, which is the kernel's.
+  const bool may_poll_streams =
+      any_theirs &&
+      (!edges || has_had_kernel_members(fds[0].fd) ||
+       std::ranges::any_of(theirs.subspan(1), [](pollfd one) { return one.fd >= 0; }));
+  if (may_poll_streams) AHEAD_PASS(await_held_streams());
   if (any_theirs && held_signals()) ready += poll_now(theirs) > 0;
   const bool may_sleep = ready == 0 && !has_passed(timeout);
   Time kept = 0;
