@@ -1,4 +1,4 @@
-"""The close of a socket that the kernel keeps takes effect at once, unless a checkpoint or another process has had the socket."""
+"""A socket's close is held only if a checkpoint or another process has had the socket, and little else waits for it."""
 import shlex
 import socket
 from collections.abc import Iterator
@@ -55,3 +55,32 @@ def test_the_peer_sees_the_end_before_a_colleague_sees_the_next_change(lab: Lab,
             other.plain(f"until [ -e {turn} ]; do :; done", timeout=60)
             assert end.recv(1, socket.MSG_DONTWAIT) == b""
     job.finish()
+
+
+def run_to_spin(lab: Lab, listener: socket.socket, steps: str) -> None:
+    """With the link cut, the program must get through `steps` to a loop that only the verdict on its guess ends."""
+    stale = Stale(lab, client_of(listener, f"""import select, subprocess
+end = connect(); events, (reader, writer) = select.epoll(), os.pipe()
+events.register(reader), print("ready"), input(); word = open("header").read()
+{steps}
+while "{OLD}" in word: pass
+print(word, end="")"""), spinning=1)
+    assert stale.heal().output == f"{NEW}\n"
+
+
+def test_an_event_loop_on_the_jobs_own_pipes_does_not_wait_for_a_held_close(lab: Lab, listener: socket.socket) -> None:
+    run_to_spin(lab, listener, 'end.close(), os.write(writer, b"!"); assert events.poll() == [(reader, select.EPOLLIN)]')
+
+
+def test_what_a_vfork_child_closes_is_not_held(lab: Lab, listener: socket.socket) -> None:
+    run_to_spin(lab, listener, 'subprocess.run(["/bin/true"]); assert select.select([], [end], [])[1]')
+
+
+def test_an_event_loop_sees_a_held_close_of_a_member_that_the_kernel_keeps(lab: Lab) -> None:
+    job = lab.client("client", "20ms").run(f"exec {PYTHON} -uc " + shlex.quote(f"""import os, select, socket
+events, listener = select.epoll(), socket.create_server("{lab.scratch}/own", family=socket.AF_UNIX)
+for _ in range(9):
+    (near := socket.socket(socket.AF_UNIX)).connect(listener.getsockname())
+    events.register(far := listener.accept()[0], select.EPOLLRDHUP)
+    os.mkdir(f"{{_}}"), near.close(), print(len(events.poll(0)), end=""), far.close()"""))
+    assert job.output == "1" * 9

@@ -174,9 +174,10 @@ void forget(int fd, Descriptor becomes) {
                                  !closed.shared->pipe && !closed.shared->has_outside_peer &&
                                  closed.shared->opened_at > actor().last_checkpoint_at;
   // A checkpoint keeps it open, so that must go before anything that follows reaches the world.
+  // That of a vfork child is its parent's, and has only what the parent has yet to close itself.
   const bool kept = touches_outside() && closed.kind != Descriptor::Kind::share &&
                     closed.kind != Descriptor::Kind::harmless && actor().checkpoint &&
-                    !is_new_and_unseen;
+                    !is_new_and_unseen && !program().borrows_memory;
   if (locks || last || kept) {
     const JobLock lock;
     if (locks) locks->release(actor(), process());
