@@ -4,8 +4,21 @@ if(CMAKE_CXX_FLAGS MATCHES "sanitize")
   return()
 endif()
 
+# What several simulators share is compiled once.
+function(ahead_simulated_part name)
+  add_library(${name} OBJECT EXCLUDE_FROM_ALL ${ARGN})
+  target_include_directories(${name} PRIVATE ${CMAKE_SOURCE_DIR}/tests)
+  target_link_libraries(${name} ahead_client ahead_server)
+  set(shared_sources ${shared_sources} ${ARGN} PARENT_SCOPE)
+endfunction()
+
+ahead_simulated_part(sim_servers servers/consensus.cc servers/model.cc servers/server.cc)
+ahead_simulated_part(sim_network volumes/network.cc)
+ahead_simulated_part(sim_office dates/office.cc)
+
 function(ahead_simulator name)
-  file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} ${name}/*.cc)
+  list(REMOVE_ITEM sources ${shared_sources})
   add_executable(simulate-${name} EXCLUDE_FROM_ALL main.cc world.cc ${sources} ${ARGN})
   target_include_directories(simulate-${name} PRIVATE ${CMAKE_SOURCE_DIR}/tests)
   set_target_properties(simulate-${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
@@ -13,24 +26,24 @@ function(ahead_simulator name)
 endfunction()
 
 ahead_simulator(servers)
-target_link_libraries(simulate-servers ahead_client ahead_server)
+target_link_libraries(simulate-servers sim_servers)
 # Each seed's process is forked, which is slower the more libraries are loaded.
 target_link_options(simulate-servers PRIVATE LINKER:--as-needed)
 
-ahead_simulator(volumes servers/consensus.cc servers/model.cc servers/server.cc)
-target_link_libraries(simulate-volumes ahead_client ahead_server)
+ahead_simulator(volumes)
+target_link_libraries(simulate-volumes sim_network sim_servers)
 target_link_options(simulate-volumes PRIVATE LINKER:--as-needed)
 
-ahead_simulator(snapshots servers/consensus.cc servers/model.cc servers/server.cc)
-target_link_libraries(simulate-snapshots ahead_client ahead_server)
+ahead_simulator(snapshots)
+target_link_libraries(simulate-snapshots sim_servers)
 target_link_options(simulate-snapshots PRIVATE LINKER:--as-needed)
 
-ahead_simulator(dates volumes/network.cc servers/consensus.cc servers/model.cc servers/server.cc)
-target_link_libraries(simulate-dates ahead_client ahead_server)
+ahead_simulator(dates)
+target_link_libraries(simulate-dates sim_office sim_network sim_servers)
 target_link_options(simulate-dates PRIVATE LINKER:--as-needed)
 
-ahead_simulator(warnings dates/office.cc volumes/network.cc servers/consensus.cc servers/model.cc servers/server.cc)
-target_link_libraries(simulate-warnings ahead_client ahead_server)
+ahead_simulator(warnings)
+target_link_libraries(simulate-warnings sim_office sim_network sim_servers)
 target_link_options(simulate-warnings PRIVATE LINKER:--as-needed)
 
 ahead_simulator(claims)
