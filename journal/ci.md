@@ -26,6 +26,35 @@ races in the tests, and one was [a loss of data](guarded-tmpdir.md#what-went-wro
 The second run, with a warm cache, took 733 s, and failed one old test whose control raced with a compaction. Both runs had the processors saturated when they failed. So the suite now has 16 workers
 and not 20, and lint runs at the lowest priority. The third run passed, in 795 s with a warm cache. One pass does not show that it is steadier.
 
+## At twice the tests
+
+With 6,846 tests CI took 26 minutes again. Each part was measured by itself, on a busy machine, and the whole was not run between the changes.
+
+| Part | Processor time | How we know |
+|---|---|---|
+| The first build | 6,480 s, and 211 s on 32 cores | Ninja's log. The simulators are 1,270 s of that, and the unit tests 960 |
+| The last release | 1,800 s | Ninja's log |
+| The ASan and TSan builds | Roughly 5,000 and 3,000 s | Estimated from three files |
+| Lint | About 7,000 s | 15 minutes on 8 cores |
+| The suite, without its 150 longest | About 8,000 s, in 17,000 s of workers' time | 170 tests drawn at random took 425 s, and 203 s of processor time |
+
+So there were two long paths. One was lint, with two stages queued behind it. The other was the suite: 16 workers need 18 minutes for the short tests alone, and keep only eight cores busy.
+
+| Change | What it gave |
+|---|---|
+| A plug-in keeps clang-tidy's checks out of system headers | 17.6 s became 8.1 on one file, and 20.2 became 10.4 on another. With four whole families of checks turned on, six files had the same 3,455 findings with it and without |
+| clang-tidy sees each file once | It had checked a file for each command that compiles it: 292 files twice or more, and one five times. With both changes, all of lint takes 3,430 s. The simulator's side of two `#ifdef`s, which only declares functions, is no longer checked |
+| The simulators share five objects | 15 fewer compiles, of up to 33 s each |
+| The side builds and lint run as `SCHED_IDLE`, on more cores | Not measured. Sixteen compilers used to compete with the tests as equals |
+| One side stage runs tests at a time, and the suite has 21 workers for 16 | Not measured. The most tests at once is still 26 |
+
+That leaves about 30,000 s of processor time, which is 16 minutes on 32 cores that are never idle. So this cannot reach 15 minutes from an empty compiler cache, and we expect a little over 20.
+
+- No check of clang-tidy stood out: the costliest took 14%. The time went into matching the standard library's templates, whose findings are thrown away.
+- Leaving libFuzzer's coverage out of the ASan build saved 0 to 6% of its compile time, and outlined checks 1 to 16%. Neither was kept.
+- Starting and ending a lab takes 0.6 to 1.3 s, of an average test's 2.5. No single step stood out.
+- The two longest tests repeat a fault 80 times. They start first and end before the suite does, so they were left as they are.
+
 ## What did not work, or was not tried
 
 - **Sorting alone.** xdist's default gives each worker a run of consecutive tests, so one would get all the longest. `--dist loadgroup` hands them out singly.
