@@ -232,6 +232,8 @@ struct LocalDisk {
   // How many of those are under way. A writer that is killed is never taken off, which makes the
   // files of its slot wait more often.
   alignas(64) std::atomic<uint32_t> direct_writers[256];
+  // By a hash of a program's name: see run/runtime/vfs/early_waits.h.
+  alignas(64) std::atomic<int8_t> fstat_scores[128];
   alignas(64) Exposures exposures;
   alignas(64) PlainFolders plain_folders;
 };

@@ -68,6 +68,7 @@ struct Descriptor {
   bool has_kernels_flock = false;   // such a folder that the job has inherited
   bool has_unsaved_writes = false;  // of a local file: see saves_at_close()
 
+  uint8_t opener = 0;             // of a local file, until its first fstat: see vfs/early_waits.h
   bool met_end = false;           // the last read was at the end of the file
   uint32_t earlier_losses = 0;    // Job::lost_stores, when a file of the share was opened
   Description* shared = nullptr;  // once it has been inherited, locked or appended to

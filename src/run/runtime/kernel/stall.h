@@ -64,8 +64,10 @@ inline long end_call(const SyscallArgs& call, long result) {
     result = end_yielded_call(call);
   if (result != kRestart) state.lost_waits = 0, thread().pauses = 0, thread().has_blocked = false;
   thread().restarted_call = thread().has_blocked ? std::optional(call.number) : std::nullopt;
-  if (result != kRestart) thread().has_waited_to_look = thread().has_waited_for_times = false;
-  if (result != kRestart) thread().outlasted_undated = thread().outlasted_output = false;
+  if (Thread& me = thread(); result != kRestart) {
+    me.has_waited_to_look = me.has_awaited_tick = me.has_waited_for_times = false;
+    me.outlasted_undated = me.outlasted_output = false;
+  }
   return result;
 }
 

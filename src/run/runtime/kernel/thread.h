@@ -131,6 +131,7 @@ struct Thread {
   bool awaits_events;       // in epoll_wait
   bool has_waited_to_look;  // this call has, and has started over: see vfs/looks.cc
   bool outlasted_undated, outlasted_output;  // likewise: see restart_if_overtaken()
+  bool has_awaited_tick;                     // likewise: see await_tick_after_write()
   bool has_waited_for_times;                 // likewise: see await_real_times()
   bool is_worth_a_new_walk;                  // this try, if it gets ESTALE: see must_walk_again()
   uint8_t stale_tries;                       // how many of those this call has had

@@ -11,6 +11,7 @@
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/terminals.h"
+#include "run/runtime/vfs/early_waits.h"
 #include "run/runtime/vfs/file_names.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mount_rule.h"
@@ -239,7 +240,9 @@ long prepare_to_reopen_pipe(Target& target, int flags) {
 }
 
 long open_on_disk(Target& target, int flags, mode_t mode) {
-  if (!target.present) return create_local_file(target, flags, mode);
+  if (!target.present)
+    return open_with_early_wait(target, flags,
+                                [&] { return create_local_file(target, flags, mode); });
   if (target.pipe_behind_placeholder) AHEAD_PASS(prepare_to_reopen_pipe(target, flags));
   // This brings the descriptor's own word up to date.
   if (S_ISREG(descriptor(target.fd).stream_type)) AHEAD_PASS(stream_flags(target.fd));
@@ -254,7 +257,8 @@ long open_on_disk(Target& target, int flags, mode_t mode) {
   const Kind kind =
       flags & O_PATH || S_ISLNK(target.status.st_mode) ? Kind::local : kind_of(target.status);
   if (kind == Kind::local && !(writes(flags) && is_control_file(target)))
-    return open_local_file(target, flags, mode);
+    return open_with_early_wait(target, flags,
+                                [&] { return open_local_file(target, flags, mode); });
 
   if (const long own = kind == Kind::outside ? open_own_terminal(target, flags) : kUseMount;
       own != kUseMount)

@@ -11,6 +11,12 @@ namespace {
 // A check takes a checkpoint, so `sed <local >local` would fork for every block. It is cheaper to
 // wait once, after which the process needs no checks until it next guesses.
 constexpr uint32_t kMostChecksForReads = 8;
+constexpr const char* kLookAfterChange = "a look at local disk after a change";
+
+// See has_just_changed().
+Time comparable_from(const struct stat& status) {
+  return to_time(status.st_ctim) + (status.st_ctim.tv_nsec == 0 ? 2 * kSecond : 10 * kMillisecond);
+}
 
 bool may_be_changed_by_others(Zone zone, bool is_private) {
   return !is_kernels(zone) && !is_private;
@@ -62,9 +68,7 @@ struct UndatedPast {
   Position checked, behind_barrier;
 };
 
-long wait_instead() {
-  return wait_until_committed("a look at local disk after a change") ?: kRestart;
-}
+long wait_instead() { return wait_until_committed(kLookAfterChange) ?: kRestart; }
 
 // A look that cannot be repeated would be rolled back whenever its batch needs a new date, as after
 // any failover. But a call whose own path leads through the share guesses again as it starts over,
@@ -76,6 +80,21 @@ bool had_better_wait(const Look& look, std::string_view path, const Target& targ
   // Some folders, such as /tmp on a busy machine, have always just changed.
   return !(target.is_folder() && !path.empty()) && actor().anchor.at > job().journal.confirmed &&
          !std::exchange(thread().has_waited_to_look, true);
+}
+
+// A file that has only just been written, as an assembler's input has, can be compared once the
+// clock has ticked. That is sooner than a round trip. kRestart if it has paused for that.
+long await_tick_after_write(const Target& target) {
+  const auto is_worth_it = [&] {
+    const Time left = comparable_from(target.status) - read_clock(CLOCK_REALTIME);
+    return left > 0 && left < job().round_trip / 2 && !is_committed();
+  };
+  if (!S_ISREG(target.status.st_mode) || target.has_held_changes || !is_worth_it() ||
+      std::exchange(thread().has_awaited_tick, true))
+    return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK {
+    return is_worth_it() ? need_progress_or_pause(kLookAfterChange) : kRestart;
+  });
 }
 
 // For a look that is sure to be repeated. False if a sibling may spoil it all the same.
@@ -280,6 +299,7 @@ long log_name(Target& target, long error) {
 long log_content(Target& target) {
   if (!target.is_folder()) AHEAD_PASS(add_held_changes(target));
   const Look look = Look::of(target.status, parts_of_content(target));
+  if (look.parts & Look::kUnrepeatable) AHEAD_PASS(await_tick_after_write(target));
   return target.kernel_follows ? log_by_descriptor(look, target) : log_by_path(look, target);
 }
 
@@ -311,8 +331,7 @@ long add_to_log(const Look& look, std::string_view path) {
 }
 
 bool has_just_changed(const struct stat& status) {
-  const Time step = status.st_ctim.tv_nsec == 0 ? 2 * kSecond : 10 * kMillisecond;
-  const Time safe_from = to_time(status.st_ctim) + step;
+  const Time safe_from = comparable_from(status);
   return job().looks.recent_time < safe_from && read_clock(CLOCK_REALTIME) < safe_from;
 }
 

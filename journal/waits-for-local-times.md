@@ -1,0 +1,51 @@
+# Seven waits for each compilation
+
+**The problem.** With their temporary files or their cache on public local disk, the flows `ccache`, `meson` and `scons` took 2.6 to 3.8 times local disk. `--explain` put nearly all of it down to
+"the times of a local file with held changes", which [we had thought forced](local-disk-cliffs.md#caches-and-stat-of-a-new-file). One such wait is forced after each guess. But a log of every call that waited, or that
+changed whether its process was committed, showed about seven for each of ccache's compilations.
+
+| The wait | Forced? |
+|---|---|
+| ccache's first `stat` of its `tmp`, for what `make` had guessed | Yes |
+| The same, by a committed process, for the names that its siblings hold there | No |
+| `cc1`'s `fstat` of its output, after it has guessed its source | Yes, while that is a guess |
+| ccache's `stat` of that output, for `cc1`'s close | No |
+| `fstat` of the new result, after the object has been written to the share | Yes: a true turn |
+| `stat` of the result after its rename | No |
+| `fstat` of the new manifest, after a guess of the header's time | Yes, while that is a guess |
+| `stat` of the manifest after its rename | No |
+
+Three of the false ones had one cause. The creation was held, so the supervisor had the real description, and only it could close the file. That close is a record, and queues behind the siblings' batches.
+The process was then no longer committed, so its rename was held too.
+
+## The changes
+
+| Option for the close | Outcome |
+|---|---|
+| The supervisor gives its description up once the process has the real one | Not built. Locks, `/proc/PID/fd`, hand-overs and rollbacks of children all use that copy |
+| Always wait before a creation | Not built. `tar -x` from the share to local disk would take a round trip for each file |
+| Wait first in a program that has called `fstat` after most such opens | Chosen (`vfs/early_waits.h`). It only chooses between two exact paths |
+
+Our first rule let one `fstat` earn two early waits. But bash makes one for its first `echo`, and each script paid for it. It now takes two.
+
+**A `stat` waits only for its own past.** The code already let a committed process take the kernel's answer, but only after it had waited once for everything that was held.
+The argument needs no such wait: what a process has not heard of may count as later. It must have been committed before the kernel was asked.
+
+**A file that has just been written** cannot be compared until the clock has ticked, so a look at it waited for a round trip. `as` met that at its input, after it had created its object. It now pauses for the 10 ms.
+A folder still waits, since a busy one would have changed again, and the look would be rolled back.
+
+## Measured
+
+One run each in `ahead shell` over 60 ms after an edit, on four cores of a machine with a load of 40 to 50. Seconds are waits, summed over the processes. Wall times there varied twofold on local disk alone, so we give none.
+
+| | ccache, before | After | SCons, before | After |
+|---|---|---|---|---|
+| Times of a file with held changes | 37.7, 38.5 | 21.5, 16.7 | 27.1 | 24.0 |
+| A look after a change, or a sibling's look | 5.1, 5.0 | 6.1, 6.8 | 10.0 | 0.3 |
+| Checkpoints | 3,315 | 1,733 | 1,637 | 1,489 |
+
+## What is left
+
+Four waits for each compilation, in both. Two are true: one as the command first touches local disk after `make`'s guesses, and one after its object has been written.
+The other two follow guesses of a source and a header that nobody has changed. The client holds a lease on their folder, but withholds all of its names while any batch that adds an object there is on its way.
+Withholding only the batch's own names would end them. That takes a shared filter of names, and a listing whose version moves without a gap: some 200 lines in the daemon, the mount and the table that they share.
