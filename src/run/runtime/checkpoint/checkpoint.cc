@@ -13,6 +13,7 @@
 #include "run/runtime/checkpoint/terminal_owner.h"
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/huge_code.h"
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signal_log.h"
@@ -266,6 +267,7 @@ Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost) {
 
 long clone_for(pid_t& pid) {
   AHEAD_CHECK(!thread().catches_faults);
+  use_huge_code();
   return sys(SYS_clone, CLONE_PARENT | CLONE_PARENT_SETTID | SIGCHLD, 0, &pid);
 }
 

@@ -4,6 +4,7 @@
 #include <sys/signalfd.h>
 
 #include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/huge_code.h"
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
@@ -15,21 +16,15 @@
 #include "run/runtime/syscalls/table.h"
 #include "run/state/witness.h"
 
-extern "C" const char __executable_start[];
-
 namespace ahead::run {
 namespace {
 
-// Once the job has a copy of the runtime's code in a huge page, that takes the place of the same
-// bytes that are running, and costs one fault rather than 15. So this calls nothing far away.
+// It calls nothing far away: see use_huge_code().
 [[gnu::always_inline]] inline bool attach_to_job() {
   const long shared = sys(SYS_mmap, kJobAddress, kJobBytes, PROT_READ | PROT_WRITE,
                           MAP_SHARED | MAP_FIXED_NOREPLACE, kJobFd, 0);
   if (shared < 0 || job().settings.job_size != sizeof(Job)) return false;
-  if (job().has_runtime_code) {
-    sys(SYS_mmap, __executable_start, kHugePage, PROT_READ | PROT_EXEC, MAP_SHARED | MAP_FIXED,
-        kJobFd, kRuntimeCodeOffset);
-  }
+  use_huge_code();
   return true;
 }
 

@@ -9,6 +9,7 @@
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/debugger_list.h"
+#include "run/runtime/kernel/huge_code.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/options.h"
@@ -133,6 +134,7 @@ long finish_birth(Process& child, long real_pid) {
 // An outsider's signal to the group must not miss the child either. With a fatal signal unblocked,
 // the kernel either ends the parent before the fork or gives the child one too.
 long fork_unless_ended(unsigned long flags, Process& child, pid_t* child_tid) {
+  use_huge_code();
   if (is_being_ended()) return kRestart;
   const uint64_t endings =
       thread().masked ? kAllEndings & ~(program().caught | program().ignored | program_mask()) : 0;

@@ -34,7 +34,7 @@ void await_second_process() {
   }
 }
 
-// See attach_to_job() in runtime/loader/start.cc. The file begins with the code.
+// See runtime/kernel/huge_code.h. The file begins with the code.
 void copy_runtime_code() {
   auto* const copy = reinterpret_cast<char*>(kJobAddress + kRuntimeCodeOffset);
   touch(copy);
