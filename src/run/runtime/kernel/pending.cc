@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "run/runtime/kernel/hexadecimal.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
@@ -26,13 +27,7 @@ uint64_t pending_for_thread() {
   const OwnedFd file(open_own("/proc/thread-self/status", O_RDONLY));
   char text[2048];
   const std::string_view status(text, std::max(0L, sys(SYS_read, file.get(), text, sizeof text)));
-  constexpr std::string_view kLabel = "SigPnd:\t";
-  const size_t at = status.find(kLabel);
-  uint64_t set = 0;
-  if (at == status.npos) return set;
-  for (const char digit : status.substr(at + kLabel.size(), 16))
-    set = set << 4 | (digit <= '9' ? digit - '0' : digit - 'a' + 10);
-  return set;
+  return hexadecimal_after("SigPnd:\t", status);
 }
 
 }  // namespace

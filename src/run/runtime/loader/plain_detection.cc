@@ -3,6 +3,7 @@
 #include <elf.h>
 
 #include "run/runtime/kernel/folder_reader.h"
+#include "run/runtime/kernel/hexadecimal.h"
 #include "run/runtime/loader/elf.h"
 
 namespace ahead::run {
@@ -47,8 +48,7 @@ bool is_32_bit_program(std::string_view head) {
 }
 
 int hex_byte(std::string_view digits, size_t index) {
-  const auto value = [](char digit) { return digit <= '9' ? digit - '0' : digit - 'a' + 10; };
-  return value(digits[2 * index]) << 4 | value(digits[2 * index + 1]);
+  return static_cast<int>(hexadecimal(digits.substr(2 * index, 2)));
 }
 
 // A rule of binfmt_misc is "enabled", and then lines of a keyword and a value. It has either an

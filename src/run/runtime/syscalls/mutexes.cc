@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include "run/runtime/kernel/hexadecimal.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/mm/futexes.h"
@@ -39,10 +40,8 @@ long unlock(Word& word) {
 }
 
 uint64_t take_hexadecimal(std::string_view& text) {
-  uint64_t number = 0;
+  const uint64_t number = hexadecimal(text);
   const size_t end = std::min(text.find_first_of(" -"), text.size());
-  for (const char digit : text.substr(0, end))
-    number = number << 4 | (digit <= '9' ? digit - '0' : digit - 'a' + 10);
   text.remove_prefix(std::min(end + 1, text.size()));
   return number;
 }

@@ -4,6 +4,7 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 #include "run/runtime/kernel/handler_frame.h"
+#include "run/runtime/kernel/hexadecimal.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/shared_signals.h"
@@ -90,13 +91,7 @@ uint64_t kernel_mask_of(int signalfd) {
   const OwnedFd file(open_own(path.c_str(), O_RDONLY));
   const std::string_view text(
       path.bytes, std::max(0L, sys(SYS_read, file.get(), path.bytes, sizeof path.bytes)));
-  constexpr std::string_view kLabel = "sigmask:\t";
-  const size_t at = text.find(kLabel);
-  uint64_t mask = 0;
-  if (at == text.npos) return mask;
-  for (const char digit : text.substr(at + kLabel.size(), 16))
-    mask = mask << 4 | (digit <= '9' ? digit - '0' : digit - 'a' + 10);
-  return mask;
+  return hexadecimal_after("sigmask:\t", text);
 }
 
 // The kernel is not told of the shared signals, or the runtime's own would make it readable.

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "run/runtime/kernel/arena.h"
+#include "run/runtime/kernel/hexadecimal.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/cwd.h"
@@ -41,10 +42,7 @@ std::string_view take_until(std::string_view& text, char separator) {
 }
 
 uint64_t take_hex(std::string_view& text, char separator) {
-  uint64_t number = 0;
-  for (const char digit : take_until(text, separator))
-    number = number << 4 | (digit <= '9' ? digit - '0' : digit - 'a' + 10);
-  return number;
+  return hexadecimal(take_until(text, separator));
 }
 
 Line parse_line(std::string_view text) {
