@@ -55,9 +55,17 @@ enum class Risk : uint8_t {
   check,
 };
 
+// Each store under the job's lock is logged, and most reads of a pipe learn nothing new.
+inline void raise_to(Position& position, Position least) {
+  if (position < least) position = least;
+}
+
 // Output to pipes, sockets and terminals, some of which may have found them full.
 struct Streamed {
-  void learn(const Streamed& more) { last = std::max(last, more.last), bits |= more.bits; }
+  void learn(const Streamed& more) {
+    raise_to(last, more.last);
+    if (more.bits & ~bits) bits |= more.bits;
+  }
 
   bool operator==(const Streamed&) const = default;
 
@@ -78,19 +86,19 @@ struct TimedChange {
 // fall.
 struct Antecedents {
   void learn(const Antecedents& more) {
-    effect = std::max(effect, more.effect);
-    in_flight = std::max(in_flight, more.in_flight);
-    overtaken = std::max(overtaken, more.overtaken);
+    raise_to(effect, more.effect);
+    raise_to(in_flight, more.in_flight);
+    raise_to(overtaken, more.overtaken);
     streamed.learn(more.streamed);
-    risk = std::max(risk, more.risk);
-    change = std::max(change, more.change);
-    doubtful_name = std::max(doubtful_name, more.doubtful_name);
-    local = std::max(local, more.local);
-    stamp = std::max(stamp, more.stamp);
+    raise_to(risk, more.risk);
+    raise_to(change, more.change);
+    raise_to(doubtful_name, more.doubtful_name);
+    raise_to(local, more.local);
+    raise_to(stamp, more.stamp);
     if (more.timed.at > timed.at) timed = more.timed;
-    told = std::max(told, more.told);
-    undated = std::max(undated, more.undated);
-    undated_write = std::max(undated_write, more.undated_write);
+    raise_to(told, more.told);
+    raise_to(undated, more.undated);
+    raise_to(undated_write, more.undated_write);
   }
 
   // The writes so far have been closed, synced or unlocked, so everybody must be able to see them.
