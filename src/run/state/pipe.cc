@@ -258,6 +258,11 @@ void Pipe::add_piece(Process& actor, Description& through, size_t size) {
   piece.stamp.affect(record);
 }
 
+void Pipe::await_room(uint64_t bytes) {
+  // Linux would wake it for a free page.
+  room_awaited_ = std::min({bytes, room_awaited_ ?: bytes, uint64_t{kAtomicWrite}});
+}
+
 void Pipe::write(Process& actor, Description& through, std::span<const char> bytes) {
   AHEAD_CHECK(nature == Nature::ours);
   AHEAD_CHECK(bytes.size() <= room_with(capacity) && knows_of_room(actor, bytes.size()));
@@ -343,7 +348,8 @@ void Pipe::consume(Process& actor, Description& through, uint64_t bytes) {
   const bool was_kept = std::exchange(first_in_line_, nullptr);
   // Linux tells the writers of a pipe only if it was full.
   changes_of_room += was_full || (kind != Kind::pipe && kind != Kind::fifo);
-  if (was_full || (was_kept && unread_ > 0)) wake_waiters();
+  const bool has_made_room = was_full && (polled || room() >= room_awaited_);
+  if (has_made_room || (was_kept && unread_ > 0)) wake_waiters();
 }
 
 void Pipe::undo_write(Piece& piece) {
@@ -388,6 +394,7 @@ void Pipe::announce() {
 }
 
 void Pipe::wake_waiters() {
+  room_awaited_ = 0;
   event_count.notify();
   if (std::exchange(polled, false)) wake_pollers(bit());
 }

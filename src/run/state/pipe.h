@@ -160,6 +160,9 @@ class Pipe {
   [[nodiscard]] bool observe_writers(Process& observer) REQUIRES_JOB_LOCK;
   [[nodiscard]] bool observe_readers(Process& observer) REQUIRES_JOB_LOCK;
 
+  // For a writer that is about to sleep on `event_count`: reads that leave less room need not wake
+  // it. A shell's `read` takes one byte at a time.
+  void await_room(uint64_t bytes) REQUIRES_JOB_LOCK;
   // Needs observe_room() for as many bytes.
   void write(Process& actor, Description& through, std::span<const char> bytes) REQUIRES_JOB_LOCK;
   // Copies unread bytes, from `skipped` on. There must be that many.
@@ -257,6 +260,7 @@ class Pipe {
   Cursor cursor_{};
   uint64_t unread_ = 0;
   uint64_t written_ = 0;
+  uint64_t room_awaited_ = 0;  // the least that any sleeping writer has asked for
   Position frozen_at_ = 0;
   uint64_t retired_ = 0;  // of the bytes_taken(), those whose reads have been released
   WriterStamp reads_;

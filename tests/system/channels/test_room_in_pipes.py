@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from harness import BIN, local
+from harness import BIN, PYTHON, local
 from harness.rigs.guess import GUESSES, after_a_guess, guessing_python
 from harness.stale import OLD, PAUSE
 
@@ -140,3 +140,14 @@ pause(), os.write(go, b"x"), time.sleep(0.2)
 for _ in range(300): os.write(master, b"x" * 99 + b"\\n"), time.sleep(0.003)
 print(wait(child))"""), guess, seconds=2.5)
     assert job.output == "30000\n0\n", job.errors
+
+
+def test_a_reader_of_single_bytes_wakes_a_blocked_writer_once_for_each_page(lab):
+    job = lab.client("client").run(f"""{PYTHON} -c 'import os, resource, sys
+sleeps = lambda: resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
+os.write(1, bytes(65536)); before = sleeps()
+for _ in range(4): os.write(1, bytes(4096))
+print(sleeps() - before, file=sys.stderr)' | {PYTHON} -c 'import os, time
+for _ in range(4 * 4096): os.read(0, 1), time.sleep(1e-5)
+while os.read(0, 65536): pass'""")
+    assert int(job.errors) < 1000

@@ -400,7 +400,7 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
                 if (pipe.room() < bytes.size() - done && pipe.is_short_of_memory())
                   return kTurningReal;
                 if (pipe.room() < least && !is_nonblocking(end, flags))
-                  return need_event(pipe.event_count);
+                  return pipe.await_room(bytes.size() - done), need_event(pipe.event_count);
                 if (pipe.room() < least)
                   return pipe.observe_fullness(actor()) ? -EAGAIN : need_checkpoint();
                 const size_t size = std::min<uint64_t>(part.size(), pipe.room());

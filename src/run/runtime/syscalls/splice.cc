@@ -56,9 +56,8 @@ int flags_for_pipes(int from, int to, unsigned flags) {
 // its other readers, which the kernel does not.
 long await_room(int fd, int flags) {
   return with_pipe(fd, [&](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
-    return pipe.room() > 0 || pipe.is_broken() || flags & MSG_DONTWAIT
-               ? 0
-               : need_event(pipe.event_count);
+    if (pipe.room() > 0 || pipe.is_broken() || flags & MSG_DONTWAIT) return 0;
+    return pipe.await_room(1), need_event(pipe.event_count);
   });
 }
 
