@@ -48,8 +48,9 @@ struct Descriptor {
   Kind kind{};
   bool cloexec = false;
   bool is_folder = false;
-  bool was_reopened = false;   // through /dev/fd, and given a duplicate for that
-  bool was_created = false;    // by the open() that it came from
+  bool is_gconv_cache = false;  // by the name that it was opened under: see sys_mmap()
+  bool was_reopened = false;    // through /dev/fd, and given a duplicate for that
+  bool was_created = false;     // by the open() that it came from
   bool awaits_name = false;    // of the share: made by O_TMPFILE without O_EXCL, and not yet linked
   bool holds_output = false;   // inherited, and output may be held for it
   bool is_standard = false;    // the same, as the job's standard output or error

@@ -403,7 +403,9 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   if (file.is_ours()) mapping.may_write = file.may_write();
   const bool only_loads = file.kind == Kind::local && !mapping.may_write;
   mapping.is_installed = only_loads && is_shared && file.zone == Zone::system;
-  if (mapping.is_installed && is_better_read_than_mapped(fd)) return -ENODEV;
+  // glibc maps this in every program that has a locale, and reads those 27 KB if that fails. A read
+  // is one look, but a mapping would be another after each change and each output.
+  if (mapping.is_installed && file.is_gconv_cache) return -ENODEV;
   mapping.may_change_outside =
       !mapping.is_of_share() && !mapping.is_installed && !(only_loads && is_private(file));
   mapping.is_temporary = file.kind == Kind::local && file.zone == Zone::temporary;

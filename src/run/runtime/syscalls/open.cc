@@ -254,6 +254,10 @@ long open_on_disk(Target& target, int flags, mode_t mode) {
   }
   if (is_unnamed(flags)) return create_unnamed_local_file(target, flags, mode);
   if (flags & (O_CREAT | O_TRUNC) && target.is_folder()) return -EISDIR;
+  // glibc opens a locale's LC_MESSAGES as if it were a file, and then calls fstat. To find the path
+  // for that look would be the process's first use of /proc, which is dear to set up and to reap.
+  if (target.is_folder() && target.zone == Zone::system && !(flags & (O_DIRECTORY | O_PATH)))
+    AHEAD_PASS(note_look_at_content(target));
   const Kind kind =
       flags & O_PATH || S_ISLNK(target.status.st_mode) ? Kind::local : kind_of(target.status);
   if (kind == Kind::local && !(writes(flags) && is_control_file(target)))

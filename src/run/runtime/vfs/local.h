@@ -136,9 +136,6 @@ long note_look_at_content(Target& target);
 // Before an open file is read or mapped, and before an open folder is listed.
 long note_look_through(int fd);
 long note_listing(int fd);
-// glibc maps its gconv-modules.cache in every program that has a locale, and reads those 27 KB if
-// that fails. A read is one look, but a mapping would be another after each change and each output.
-bool is_better_read_than_mapped(int fd);
 // The steps of a look. The first tells whether the process has anything unconfirmed in its past.
 bool begin_look();
 bool has_open_check(Position undated);

@@ -43,6 +43,7 @@ long install_file(OwnedFd& fd, const Target& target, int flags, Description* def
   return install(fd, {.kind = Descriptor::Kind::local,
                       .cloexec = (flags & O_CLOEXEC) != 0,
                       .is_folder = S_ISDIR(target.status.st_mode),
+                      .is_gconv_cache = target.name == "gconv-modules.cache",
                       .zone = target.zone,
                       .found_at = target.found_at,
                       .is_stand_in = deferred != nullptr,

@@ -404,11 +404,6 @@ long note_look_through(int fd) {
   return await_made_writes(descriptor(fd).id);
 }
 
-bool is_better_read_than_mapped(int fd) {
-  Path path;
-  return path_of_open_file(fd, path) >= 0 && path.text().ends_with("/gconv/gconv-modules.cache");
-}
-
 long note_listing(int fd) {
   const Descriptor& folder = descriptor(fd);
   AHEAD_PASS(order_live_look(folder.zone));
