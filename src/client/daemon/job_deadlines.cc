@@ -121,6 +121,9 @@ bool JobDeadlines::note_verdict(const Verdict& verdict) {
     if (sending.queued_bytes >= kLeastWindow)
       time_per_kib_ = std::max(queueing / static_cast<int64_t>(sending.queued_bytes / kKiB),
                                Clock::duration(1));
+    // It came in time, so any longer wait was for its verdict, as when this daemon is paused.
+    if (!verdict.has_expired())
+      job.last_wait = std::min(job.last_wait, sending.expired_by - sending.sent);
   }
   // Those behind it in its volume will be skipped. The job may have gone on in another volume.
   if (verdict.outcome != Verdict::Outcome::passed) {

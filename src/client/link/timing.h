@@ -15,7 +15,10 @@ class Timing {
   // The server's clock read `server_now` at some moment of a round trip that ended at `our_now`.
   void add_sample(Time round_trip, Time our_now, Time server_now) {
     const Time known = round_trip_;
-    round_trip_ = known == 0 || round_trip < known ? round_trip : (known + round_trip) / 2;
+    const bool was_in_doubt = is_in_doubt_;
+    is_in_doubt_ = known != 0 && round_trip > known + kHeldUp;
+    if (!is_in_doubt_ || was_in_doubt)
+      round_trip_ = known == 0 || round_trip < known ? round_trip : (known + round_trip) / 2;
     shortest_ = std::min(shortest_, round_trip);
 
     const Time least = server_now - our_now, most = least + round_trip;
@@ -51,7 +54,11 @@ class Timing {
   // of one in the future. So a small skew is corrected only as far as it is certain.
   static constexpr Time kSmallSkew = 250 * kMillisecond;
   static constexpr Time kTolerance = kMillisecond;
+  // A ping that is this much slower than usual counts only if the next is too. A lone one has met
+  // an outage or a pause of the daemon, and changes expire by the round trip: see job_deadlines.h.
+  static constexpr Time kHeldUp = 2 * kSecond;
 
+  bool is_in_doubt_ = false;   // of the last sample
   Time shortest_ = INT64_MAX;  // of all round trips
   std::atomic<Time> round_trip_ = 0;
   std::atomic<Time> clock_offset_ = 0;

@@ -229,5 +229,16 @@ TEST(Timing, APingThatWasHeldUpDoesNotPutTheClockInTheServersFuture) {
   EXPECT_EQ(timing.clock_offset(), kSkew);
 }
 
+TEST(Timing, TakesAVerySlowPingForTheRoundTripOnlyIfTheNextIsSlowToo) {
+  constexpr Time kUsual = 60 * kMillisecond, kSlow = 10 * kSecond;
+  Timing timing;
+  for (const Time round_trip : {kUsual, kSlow, kUsual, kSlow}) {
+    timing.add_sample(round_trip, 0, 0);
+    EXPECT_EQ(timing.round_trip(), kUsual);
+  }
+  for (int ping = 0; ping < 8; ping++) timing.add_sample(kSlow, 0, 0);
+  EXPECT_GT(timing.round_trip(), kSlow * 99 / 100);
+}
+
 }  // namespace
 }  // namespace ahead::client
