@@ -247,6 +247,7 @@ void Link::receive(Line& line, const std::string& bytes) {
   if (const auto* refusal = std::get_if<Refusal>(&*message)) return on_refusal(line, *refusal);
   if (&line != current_ || std::holds_alternative<ToVolume>(*message)) return;
   if (auto* changes = std::get_if<Changes>(&*message)) {
+    if (is_unused_) return;  // Every session hears of the volume's root, unasked.
     note_point(seen_, changes->point);
     return options_.on_changes(std::move(*changes));
   }

@@ -121,8 +121,13 @@ class Link {
   bool was_welcomed() const { return welcomes_ > 0; }
   std::optional<uint64_t> at_standby() const { return at_standby_; }  // as in the last Pong
   const LogPoints& seen() const { return seen_; }
-  void note_seen(LogPoint point) { note_point(seen_, point); }  // by way of another volume
-  FormatVersion version() const { return version_; }            // as of the last Welcome or Pong
+  // By way of another volume.
+  void note_seen(LogPoint point) { note_point(seen_, point), is_unused_ = false; }
+  // A link that was made only in case it is needed has told its client nothing of the volume.
+  void forget_seen_if_unused() {
+    if (is_unused_) seen_.clear();
+  }
+  FormatVersion version() const { return version_; }  // as of the last Welcome or Pong
 
  private:
   struct Server {
@@ -221,6 +226,8 @@ class Link {
   FormatVersion version_ = 0;
   ClusterId cluster_{};
   LogPoints seen_;
+  // The client has had nothing from this volume but Welcomes.
+  bool is_unused_ = !options_.is_first && seen_.empty();
   SessionId session_id_{};
   uint64_t hellos_ = 0;
   uint64_t welcomes_ = 0;

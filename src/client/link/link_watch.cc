@@ -28,6 +28,7 @@ constexpr auto kAskEverybodyAfter = 1s, kAskEverybodyFromQueueAfter = 5s;
 }  // namespace
 
 void Link::note_use() {
+  is_unused_ = false;
   last_used_ = Clock::now();
   if (!std::exchange(is_resting_, false)) return;
   last_contact_ = last_used_;

@@ -296,7 +296,8 @@ void Router::stop(const Error& why) {
 void Router::follow_promotion(const Promotion& promotion) {
   const bool is_next = promotion.site == std::exchange(promotion_, promotion).site + 1;
   if (sum(&Link::was_welcomed) == 0) return;
-  for (const auto& [volume, link] : links_) {
+  for (auto& [volume, link] : links_) {
+    if (std::ranges::count(promotion.emptied, volume) > 0) link.forget_seen_if_unused();
     for (const LogPoint& point : link.seen())
       has_lost_with_site_ |= !is_next || !promotion.has(volume, point.position);
   }

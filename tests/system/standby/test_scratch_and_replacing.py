@@ -1,5 +1,7 @@
 """A scratch volume is left out of the standby, and one of the standby's servers is replaced."""
+import re
 import shutil
+import subprocess
 
 import pytest
 from harness import ahead, eventually
@@ -32,6 +34,30 @@ def test_a_scratch_volume_holds_up_no_cut_and_is_made_again_empty(lab):
     assert "but for scratch volumes" in standby(lab, "promote").output
     assert lab.client("last").plain("cat a/file; ls b").output == "kept\n"
     ahead(f"fsck {lab.folder}")
+
+
+def test_a_client_that_has_only_listed_a_scratch_volumes_name_keeps_its_jobs_through_a_change_of_sites(lab):
+    """P342. A client connects to each volume whose name it learns, before any program needs that."""
+    two_volumes(lab)
+    standby(lab, "exclude b")
+    other = lab.client("other")
+    other.plain("echo junk >b/early")
+    office = lab.client("office")
+    job = office.start("echo *; read; echo later >a/file", stdin=subprocess.PIPE)
+    assert job.read_line() == "a b\n"
+    eventually(lambda: re.search(r"connected to \S+/2\n", lab.logs()["office"]))
+    other.plain("echo junk >b/late")
+    standby(lab, "promote")
+    job.tell(), job.finish()
+    assert office.plain("ls b; echo new >b/new; cat a/file b/new").output == "later\nnew\n"
+    assert "afresh" not in lab.logs()["office"]
+
+
+def test_the_list_of_volumes_says_which_are_scratch(lab):
+    two_volumes(lab)
+    standby(lab, "exclude b")
+    assert eventually(lambda: [path for path, row in lab.volumes().items() if row["scratch"]]) == ["/b"]
+    assert re.findall(r"(/\S*) .*; scratch", ahead(f"volume list {lab.folder}").output) == ["/b"]
 
 
 @pytest.mark.parametrize("how", ["included", "given a volume below"])
