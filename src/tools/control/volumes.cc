@@ -13,6 +13,7 @@
 #include "server/cluster/peers/caller.h"
 #include "tools/control/survey.h"
 #include "tools/control/undone_deletions.h"
+#include "wire/protocol/scratch.h"
 
 namespace ahead::tools {
 namespace {
@@ -556,7 +557,8 @@ void VolumeSurvey::print() const {
     line(uint32_t(row.entry.id), "/" + row.entry.path, row.entry.group,
          row.sequencer.empty() ? "-" : row.sequencer, row.status.inodes,
          format_size(row.status.content_bytes), uint64_t(row.operations_per_second),
-         concat(int(100 * row.busy), "%"), row.state);
+         concat(int(100 * row.busy), "%"),
+         row.state + (is_left_out(table, row.entry.id) ? "; scratch" : ""));
   }
 }
 
@@ -578,6 +580,7 @@ void VolumeSurvey::print_json() const {
          {"mutations_per_second", row.mutations_per_second},
          {"fetches_per_second", row.fetches_per_second},
          {"busy", row.busy},
+         {"scratch", is_left_out(table, row.entry.id)},
          {"state", row.state}});
   }
   std::cout << all.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
