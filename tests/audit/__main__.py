@@ -30,6 +30,7 @@ def parse():
     add("--gap", type=float, default=2, help="seconds between faults, for each of clients, links and servers; "
                                                  "differential tests get a fifth as many")
     add("--only", nargs="*", metavar="FAULT", help="as named in tests/audit/faults.py; for differential tests, operations")
+    add("--restarts", action="store_true", help="for differential tests: in place of the other faults, keep replacing each job's daemon")
     add("--seed", type=int, default=random.randrange(10**6), help="repeats the plans, though not their timing")
     add("--cluster", type=Path, help="use the empty share of real servers: the folder of `ahead cluster init`")
     add("--user", type=Path, help="with --cluster: the folder of `ahead user add`")
@@ -47,7 +48,8 @@ def main():
     if given.action != "check":
         print(f"seed {given.seed}, recording in {record.folder}", flush=True)
     if given.action == "differential":
-        return report(*compare_in_lab(record, given.seed, given.cases, given.only, given.seconds, gap=5 * given.gap))
+        gap = None if given.restarts else 5 * given.gap
+        return report(*compare_in_lab(record, given.seed, given.cases, given.only, given.seconds, gap=gap, restarts=given.restarts))
     if given.action == "run":
         options = {name: getattr(given, name) for name in ("cases", "workloads", "gap", "only", "seed")}
         if given.cluster:

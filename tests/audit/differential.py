@@ -3,7 +3,9 @@ import contextlib
 import itertools
 import os
 import re
+import select
 import shutil
+import socket
 import socketserver
 import stat
 import threading
@@ -18,13 +20,17 @@ from harness import Lab, local
 
 from .faults import ClientFaults, LinkFaults, ServerFaults
 from .programs.identities import identities
+from .programs.system_v import Queue
 from .record import tokens_in, tokens_on_disk
 from .sites import DEFECT
 from .recorder import HANG_SECONDS, PROGRAMS, PYTHON, plight_of
 
 OPERATIONS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks ranges burst bequest "
            "pipe stream datagrams eventfd fifo epoll ends conversation counter passing signals settings state standard_input "
-           "nap fork execute shell thread crowd victim helper scatter board window database outsider pool plain").split()
+           "nap fork execute shell thread crowd victim helper scatter board window database outsider pool plain "
+           "view connection messages letter").split()
+# P186 lets a restart of the daemon end a job that holds a lock, or that may have a writable mapping through the mount.
+ENDED_BY_RESTARTS = "locks ranges database plain board window view".split()
 BELLS = "pipe stream eventfd fifo signal name lock".split()
 MODES = [["--chaos", "30"], ["--chaos", "10"], ["--chaos", "10", "--max-undo", "16MiB"], []]
 HARMLESS_FAULTS = "delete_cache pause_daemon cut_link cut_link_up cut_link_down slow_link kill_all_servers pause_all_servers".split()
@@ -55,13 +61,35 @@ class Outsider(socketserver.StreamRequestHandler):
 
     def handle(self):
         folder = self.rfile.readline().decode().strip()
+        if folder.isdigit():  # the port of the program's listener
+            with socket.create_connection(("127.0.0.1", int(folder))) as line:
+                line.sendall(b"from outside")
+                return self.wfile.write(b"%d" % line.getsockname()[1])
         on_share = re.sub(r"/lab/office\d+/", "/lab/centre/", folder)
         found = comparable(on_share, *["board", ".db"] * ("/share" in folder or on_share != folder))
         files = sorted((name[-9:], mode, zlib.crc32(content.encode())) for name, (mode, content) in found.items())
         self.wfile.write(f"{files}\n{identities(on_share)}".encode())
 
 
-def script(random, operations, turns, base, share):
+class Mailbox:
+    """A listener and a System V queue outside the job. Nothing is taken from them until it has ended."""
+
+    def __init__(self):
+        self.listener, self.queue = socket.create_server(("127.0.0.1", 0), backlog=4096), Queue()
+        self.address = f"{self.listener.getsockname()[1]} {self.queue.number}"
+
+    def close(self) -> list[bytes]:
+        """Returns all that has come."""
+        letters = self.queue.remove()
+        with self.listener, contextlib.suppress(BlockingIOError):
+            self.listener.setblocking(False)
+            while True:
+                with self.listener.accept()[0] as line:
+                    letters.append(line.recv(999, socket.MSG_DONTWAIT) if select.select([line], [], [], 1)[0] else b"")
+        return letters
+
+
+def script(random, operations, turns, base, share, left_out=()):
     """Few kinds of operation at a time, since any that waits ends the running ahead."""
     places = {"share": str(share), "local": f"{base}/local", "private": "$TMPDIR/private"}
     roots = random.sample(list(places.values()), random.choice([1, 1, 2, 3]))
@@ -69,6 +97,7 @@ def script(random, operations, turns, base, share):
     chosen += random.choice([[], ["write", "look"], ["settings", "settings", "execute", "shell"], ["names", "rename", "slots"],
                              ["outsider", "names", "write", "temporary"], ["board", "window", "fork"],
                              ["plain", "slots", "slots", "locks", "ranges"]])
+    chosen = [kind for kind in chosen if kind not in left_out]
     return (f"umask 22; export LC_ALL=C; ROOTS={':'.join(roots)} SCRATCH=$TMPDIR/scratch CHOSEN='{' '.join(chosen)}' "
             f"OUTSIDER={base.parent}/outsider BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/random_program.py w {turns}")
 
@@ -89,8 +118,9 @@ def standard_input():
 class DifferentialTest:
     """It is also a site, as far as the faults need one."""
 
-    def __init__(self, lab, record, seed, operations, turns, numbers):
+    def __init__(self, lab, record, seed, operations, turns, numbers, restarts=False):
         self.lab, self.record, self.seed, self.operations, self.turns = lab, record, seed, operations, turns
+        self.restarts, self.left_out = restarts, [kind for kind in ENDED_BY_RESTARTS if restarts and kind not in operations]
         self.round_trips = {"office4": "4ms", "office30": "30ms"}
         self.clients = {name: lab.client(name, round_trip) for name, round_trip in self.round_trips.items()}
         self.centre, self.kept, self._numbers = lab.client("centre"), set(), numbers
@@ -109,34 +139,49 @@ class DifferentialTest:
             with open(self.centre.mount / f"headers/{(number := random.randrange(64))}", "r+") as header:
                 header.write(f"{number}\n")
 
-    def work(self, deadline):
+    def work(self, deadline, lane):
         findings, counts = [], Counter()
+        offices = [self.lab.client(f"office{lane}00", "30ms")] if self.restarts else list(self.clients.values())
         while time.monotonic() < deadline and (number := next(self._numbers, None)) is not None:
-            findings += (found := [(kind, f"comparison {number}: {text}") for kind, text in self._compare(number, counts)])
+            findings += (found := [(kind, f"comparison {number}: {text}") for kind, text in self._compare(number, counts, offices)])
             self.record.add("findings", *found)
         return findings, counts
 
-    def _compare(self, number, counts):
+    def _compare(self, number, counts, offices):
         random, ahead, waiting = Random(f"{self.seed} {number}"), *(self.lab.scratch / f"{number}{reference}" for reference in "aw")
-        office, flags, plan = random.choice(list(self.clients.values())), random.choice(MODES), random.random()
+        office, flags, plan = random.choice(offices), random.choice(MODES), random.random()
         for folder in (ahead / "tmp", waiting / "tmp"):
             folder.mkdir(parents=True)
-        job = office.start(script(Random(plan), self.operations, self.turns, ahead, office.mount / str(number)), *flags, stdin=standard_input(),
-                           env={"HEADERS": str(office.mount / "headers"), "TMPDIR": str(ahead / "tmp")},
-                           wrapper=inheritance(Random(plan), ahead, office.mount / str(number)))
-        glimpsed, output = self._watch(job, ahead / "local", office)
+        share, mailbox = office.mount / str(number), Mailbox()
+        wrapper = inheritance(Random(plan), ahead, share)
+        job = office.start(script(Random(plan), self.operations, self.turns, ahead, share, self.left_out), *flags, wrapper=wrapper,
+                           env={"HEADERS": str(office.mount / "headers"), "TMPDIR": str(ahead / "tmp"), "MAILBOX": mailbox.address},
+                           stdin=standard_input())
+
+        def restart():
+            """A kill may end a job whose change to an inherited file is on its way."""
+            office.daemon("stop" if str(share) in str(wrapper) else random.choice(["stop", "kill"]))
+            office.daemon("start")
+            counts["restarts"] += 1
+
+        glimpsed, output = self._watch(job, ahead / "local", office, self.restarts and restart)
+        letters = mailbox.close()
         (replay := self.record.folder / f"{number}.ahead").write_text(f"# {flags} {job.script}\n{output}")
         seeds = [line.split()[2] for line in output.splitlines() if " throws " in line]
         self.kept |= (kept := {f"tok-{seed}-0-000-000-{seed}." for seed in seeds})
         if job.status is None or not job.stats_file.exists() or re.sub(r"(?m)^ahead: waiting: .*\n", "", job.errors):
             yield "hang" if job.status is None else "error", f"status {job.status}: {job.errors[-600:]}"
             return
-        reference = local(script(Random(plan), self.operations, self.turns, waiting, waiting / "share"), waiting, None, stdin=standard_input(),
-                     env={"HEADERS": str(self.lab.scratch / "headers"), "TMPDIR": str(waiting / "tmp"), "REPLAY": str(replay)},
-                     wrapper=inheritance(Random(plan), waiting, waiting / "share"))
+        mailbox = Mailbox()
+        reference = local(script(Random(plan), self.operations, self.turns, waiting, waiting / "share", self.left_out), waiting, None,
+                          env={"HEADERS": str(self.lab.scratch / "headers"), "TMPDIR": str(waiting / "tmp"), "REPLAY": str(replay),
+                               "MAILBOX": mailbox.address},
+                          stdin=standard_input(), wrapper=inheritance(Random(plan), waiting, waiting / "share"))
         counts.update({key: job.stats[key] for key in ("guesses", "wrong_guesses", "processes_rolled_back")},
                       comparisons=1, operations=output.count("\n"))
         findings = [("leak", f"{token} reached a local file") for token in glimpsed - kept]
+        if letters != (expected := mailbox.close()):
+            findings.append(("leak", f"an outsider got {len(letters)} letters for {len(expected)}: {set(letters) ^ set(expected)}"))
         lines = itertools.zip_longest([*output.splitlines(), job.status], [*reference.output.splitlines(), reference.status])
         findings += [("differs", f"line {place}: {one!r}, but on local disk {other!r}")
                      for place, (one, other) in enumerate(lines, 2) if one != other][:1]
@@ -152,13 +197,16 @@ class DifferentialTest:
         shutil.rmtree(ahead), shutil.rmtree(waiting)
 
     @staticmethod
-    def _watch(job, folder, office):
+    def _watch(job, folder, office, restart):
         """Returns the tokens that showed there while the job ran, and its output. One that falls silent has no status."""
-        glimpsed, lines = set(), [(time.monotonic(), "")]
+        glimpsed, lines, restarted_at = set(), [(time.monotonic(), "")], 1
         with ThreadPoolExecutor(1) as pool:
             pool.submit(lambda: [lines.append((time.monotonic(), line)) for line in job.process.stdout])
             while job.process.poll() is None and time.monotonic() < lines[-1][0] + HANG_SECONDS:
                 glimpsed |= tokens_in(" ".join(f"{name} {content[:9000]} {content[-9000:]}" for name, (_, content) in tree(folder).items()))
+                if restart and len(lines) > restarted_at:
+                    restart()
+                    restarted_at = len(lines) + 30
                 time.sleep(0.01)
             job.status = job.process.poll()
             if job.status is None:
@@ -167,14 +215,15 @@ class DifferentialTest:
         return glimpsed, "".join(line for _, line in lines)
 
 
-def compare_in_lab(record, seed, cases, only=None, seconds=inf, most=10**9, turns=40, gap=None):
+def compare_in_lab(record, seed, cases, only=None, seconds=inf, most=10**9, turns=40, gap=None, restarts=False):
     """Returns the findings, and counts of what was checked. There are faults only with a `gap` between them."""
     with Lab(1) as lab, ThreadPoolExecutor(cases + 4) as pool:
-        test, quiet = DifferentialTest(lab, record, seed, only or OPERATIONS, turns, iter(range(most))), threading.Event()
+        operations = only or [kind for kind in OPERATIONS if not (restarts and kind in ENDED_BY_RESTARTS)]
+        test, quiet = DifferentialTest(lab, record, seed, operations, turns, iter(range(most)), restarts), threading.Event()
         nuisances = [pool.submit(test.meddle, quiet)]
         nuisances += [pool.submit(kind(test, test, Random(f"{seed} {kind.__name__}")).inflict, quiet, gap, HARMLESS_FAULTS)
                       for kind in (ClientFaults, LinkFaults, ServerFaults) if gap]
-        runs = [pool.submit(test.work, time.monotonic() + seconds) for _ in range(cases)]
+        runs = [pool.submit(test.work, time.monotonic() + seconds, lane) for lane in range(cases)]
         try:
             results = [run.result() for run in runs]
         finally:

@@ -16,12 +16,14 @@ from random import Random
 
 sys.path.insert(0, os.path.dirname(__file__))
 from file_operations import OPERATIONS, FOLDER, ROOTS, SLOTS, pair  # noqa: E402
+import call_operations  # noqa: E402
 import shared_operations  # noqa: E402
+import view_operations  # noqa: E402, F401
 from process_operations import POLLER, QUEUES, SIGNALS  # noqa: E402
 
 HEADERS, CHOSEN, SCRATCH = os.environ["HEADERS"], os.environ["CHOSEN"].split(), os.environ["SCRATCH"]
 GO, DONE = signal.SIGRTMIN, signal.SIGRTMIN + 1
-CHANCES = {"window": 1, "database": 0.15, "plain": 0.3}  # other operations that are methods start children, and get rarer with depth
+CHANCES = {"window": 1, "connection": 1, "database": 0.15, "plain": 0.3}  # other methods start children, and get rarer with depth
 SEEDS = {}
 if "REPLAY" in os.environ:
     with open(os.environ["REPLAY"]) as replay:
@@ -189,6 +191,15 @@ class RandomProgram:
 
     def pool(self, dice, token):
         return shared_operations.in_pool(dice, token, self.next_name(), self.glance)
+
+    def guess(self):
+        return self.glance(self.next_name())
+
+    def connection(self, dice, token):
+        return call_operations.over_tcp(dice, token, self.guess)
+
+    def messages(self, dice, token):
+        return call_operations.over_a_queue(dice, token, self.guess)
 
     def victim(self, dice, _):
         pid, how = os.fork() or os._exit(time.sleep(999) or 0), dice.choice([signal.SIGTERM, signal.SIGKILL])

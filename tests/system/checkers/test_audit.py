@@ -37,6 +37,14 @@ def test_open_files_that_are_shared_with_outsiders_match_those_on_local_disk(tmp
     assert findings == [] and counts["comparisons"] == 8
 
 
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("only, restarts", [("view view view fork", False), ("connection messages letter", False),
+                                            ("slots slots vectors below", True)])
+def test_lasting_mappings_calls_and_restarts_change_no_result(tmp_path, only, restarts):
+    findings, counts = compare_in_lab(Record(tmp_path), seed=1, cases=2, only=only.split(), most=4, turns=8, restarts=restarts)
+    assert findings == [] and counts["comparisons"] == 4
+
+
 @pytest.mark.parametrize("flags, verdict", [([], "calm"), (["--chaos", "50"], "undone")])
 def test_the_bystander_notices_a_rollback_and_nothing_else(lab, flags, verdict):
     """Otherwise the audit's check of promise 4 would pass whatever happened. Chaos gets some thirty chances."""
