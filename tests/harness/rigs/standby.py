@@ -3,6 +3,7 @@ import contextlib
 import json
 import subprocess
 import threading
+import tomllib
 import urllib.request
 from pathlib import Path
 
@@ -121,3 +122,13 @@ def running(kind, folder):
             yield process
         finally:
             process.terminate()
+
+
+def mount_copy(lab, copy):
+    """A client that `ahead user add` has made, as the guide has it."""
+    ahead(f"user add {copy} tester --ids 0:0", lab.scratch)
+    settings = lab.scratch / "tester/client.toml"
+    servers = tomllib.loads(settings.read_text())["servers"]
+    settings.write_text(f"servers = {servers}\ncredentials = 'credentials'\nfolder = 'state'\nmount = 'mnt'\n")
+    (lab.scratch / "tester/mnt").mkdir()
+    return running("client", lab.scratch / "tester")

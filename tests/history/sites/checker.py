@@ -2,6 +2,7 @@
 import math
 import re
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from datetime import datetime
 
 from ..checker import Finding
@@ -28,7 +29,7 @@ class SiteCheck:
 
     def findings(self):
         self.counts["operations"] += len(self.steps)
-        found = [*self.undone(), *self.outcomes()]
+        found = [*self.undone(), *self.outcomes(), *self.drills()]
         gone, before = set(), -math.inf
         for image, promotion in zip(self.of["image"], [*self.of["promotion"], None]):
             lost = {name for name, when in self.saved.items() if when < image["begin"] and name not in image["places"]} - gone
@@ -79,6 +80,24 @@ class SiteCheck:
         for earlier, later in zip(image["notes"][LOCKED], image["notes"][LOCKED][1:]):
             if later[2] != earlier[0]:
                 yield "P42 P344", "two programs had one lock", f"{earlier} is followed by {later}"
+
+    def drills(self) -> Iterator[tuple[str, str, str]]:
+        """The standby had all that a drill shows, so the next image has it too."""
+        if "drill" in self.saved:
+            yield "P347", "a drill's write has reached the share", f"by {self.saved['drill']:.2f}"
+        for drill in self.of["drill"]:
+            self.counts["drills"] += 1
+            names = {note[0] for notes in drill["notes"].values() for note in notes if note}
+            for _, sort, text in self.shape(drill | {"first": names, "places": names}):
+                yield "P347", f"in a drill, {sort}", text
+            if not (image := next((one for one in self.of["image"] if one["begin"] > drill["at"]), None)):
+                continue
+            for path, notes in drill["notes"].items():
+                if notes != image["notes"].get(path, [])[:len(notes)]:
+                    yield "P347", "a drill shows what the share never had", path
+            last_shown = max((step["begin"] for name, step in self.writes.items() if name in names), default=-math.inf)
+            for name in [name for name in image["places"].keys() - names if self.saved[name] < last_shown][:1]:
+                yield "P347", "a drill lacks a note, and shows a later one", name
 
     def may_be_at_old_site(self, step, promotion, image):
         """A site that was only paused serves until it hears of the new one, but no client that has reached that."""

@@ -1,30 +1,41 @@
 """Harms both sites, the link between them and the clients, and promotes each site in turn, while the load runs."""
 import json
+import os
 import random
+import shutil
 import subprocess
 import threading
 import time
 
 from harness import Lab, ahead, eventually
 from harness.lab import BIN
-from harness.rigs.standby import running_servers, stacks_of, standby
+from harness.rigs.standby import mount_copy, running_servers, stacks_of, standby
 
 from ..recorder import guarded
 from ..rig import DEFECT, Failed, Record, now
-from .load import LANES, ROUND_TRIPS, SNAPSHOTS, Load
+from .load import LANES, LOGS, ROUND_TRIPS, SNAPSHOTS, Load, read_notes
+from .worker import WIDTH
 
 SHAPES = (6, 2), (2, 2), (3, 1)  # servers of each site, and groups
-FAULTS = "main_server", "standby_server", "standby_disk", "whole_standby", "link", "daemon", "client_link", "move", "snapshot"
+FAULTS = ("main_server", "standby_server", "standby_disk", "whole_standby", "link", "daemon", "client_link", "move", "snapshot",
+          "drill")
+SCRATCH = {"names": [], "mode": 0o751, "owner": [4201, 4300], "quota": 8 << 20}  # as each promotion must leave that volume
 PROMOTIONS = "change", "broken_change", "kill", "wipe", "pause", "cut_and_kill", "lame_standby", "broken_rescue"
 
 
 class Sites:
-    def __init__(self, lab, record, stopping, dice):
+    def __init__(self, lab, record, stopping, dice, has_scratch):
         self.lab, self.record, self.stopping, self.dice = lab, record, stopping, dice
         self.site, self.snapshots, self.group_size = 0, 0, lab.servers // lab.groups
         lab.volume("create", "a", group=1), lab.volume("create", "b", group=lab.groups)
         self.snapshot()
-        self.load = Load(self)
+        self.load, self.has_scratch = Load(self), has_scratch
+        if has_scratch:
+            lab.volume("create", "scratch", group=lab.groups)
+            root = self.load.near.mount / "scratch"
+            os.chown(root, *SCRATCH["owner"]), root.chmod(SCRATCH["mode"]), (root / "junk").touch()
+            self.insist(f"quota set {lab.folder} scratch {SCRATCH['quota']}")
+            self.insist(f"standby exclude {lab.folder} scratch")
 
     main = property(lambda self: ("main", "standby")[self.site % 2])
     standby = property(lambda self: ("standby", "main")[self.site % 2])
@@ -84,6 +95,31 @@ class Sites:
         self.insist(f"snapshot create {self.lab.folder} a {name}")
         self.record.add("snapshot", begin=begin, wrote=name, path=f"{SNAPSHOTS}/{name}")
 
+    def drill(self) -> None:
+        """A tester reads all of the copy, and then writes to each of its logs."""
+        self.await_standby()
+        begin, copy, mount = now(), self.lab.scratch / "copy", self.lab.scratch / "tester/mnt"
+        standby(self.lab, f"drill {copy} --port 17460")
+        with mount_copy(self.lab, copy):
+            eventually(lambda: (mount / LOGS[0]).exists())
+            self.record.add("drill", begin=begin, notes=read_notes(mount))
+            for path in LOGS:
+                with open(mount / path, "a") as log:
+                    print("drill - -".ljust(WIDTH - 1), file=log)
+            self.insist(f"fsck {copy}")
+        self.insist(f"standby drill {self.lab.folder} --stop")
+        shutil.rmtree(copy), shutil.rmtree(mount.parent)
+
+    def look_at_scratch(self) -> None:
+        """It leaves junk there for the next promotion."""
+        client = self.lab.client(f"scratcher-{self.site}")
+        root, disk = (client.mount / "scratch").stat(), os.statvfs(client.mount / "scratch")
+        found = {"names": os.listdir(client.mount / "scratch"), "mode": root.st_mode & 0o7777,
+                 "owner": [root.st_uid, root.st_gid], "quota": disk.f_blocks * disk.f_frsize}
+        if found != SCRATCH:
+            self.trouble("P348", f"at site {self.site} the scratch volume is {found}, and not {SCRATCH}")
+        client.plain("touch scratch/junk"), client.daemon("stop")
+
     def await_standby(self):
         """Until it has a cut that was taken after this call, and each of its servers follows."""
         def follows():
@@ -132,6 +168,8 @@ class Sites:
         eventually(lambda: not any(self.lab.folder.glob("*/state/losses")))  # Each client has then said what it has lost.
         self.record.add("promotion", **entry, said=done.output, lost=standby(self.lab, "lost").output, time_of_day=time.time())
         self.load.take_image(f"observer-{self.site}")
+        if self.has_scratch:
+            self.look_at_scratch()
 
     def await_end_of(self, site):
         end = now() + 60
@@ -160,7 +198,7 @@ def record(folder, minutes, seed, promotions):
     notes = Record(folder)
     notes.add("sites", servers=servers, groups=groups)
     with Lab(servers, groups=groups, standby_rtt="30ms", settings=["sweep_every = '20s'"]) as lab:
-        sites, begin = Sites(lab, notes, stopping, dice), now()
+        sites, begin = Sites(lab, notes, stopping, dice, has_scratch=seed % 2 == 0), now()
         try:
             threads = [guarded(sites, "P16", sites.load.keep_playing, random.Random(dice.random()), *lane) for lane in LANES]
             threads.append(guarded(sites, "P343", sites.load.keep_syncing, random.Random(dice.random())))

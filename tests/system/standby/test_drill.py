@@ -1,24 +1,13 @@
 """A drill serves a copy of the share beside the standby, and neither site notices."""
 import shutil
 import subprocess
-import tomllib
 
 import pytest
 from harness import ahead, eventually
 from harness.rigs.folders import found
-from harness.rigs.standby import Writer, lines_of, lose_main_site, running, standby, sync, two_volumes
+from harness.rigs.standby import Writer, lines_of, lose_main_site, mount_copy, standby, sync, two_volumes
 
 pytestmark = pytest.mark.lab(servers=2, groups=2, standby_rtt="10ms")
-
-
-def mount_copy(lab, copy):
-    """A client that `ahead user add` has made, as the guide has it."""
-    ahead(f"user add {copy} tester --ids 0:0", lab.scratch)
-    settings = lab.scratch / "tester/client.toml"
-    servers = tomllib.loads(settings.read_text())["servers"]
-    settings.write_text(f"servers = {servers}\ncredentials = 'credentials'\nfolder = 'state'\nmount = 'mnt'\n")
-    (lab.scratch / "tester/mnt").mkdir()
-    return running("client", lab.scratch / "tester")
 
 
 @pytest.mark.parametrize("_", [pytest.param(0, id="single servers"),
