@@ -1,10 +1,12 @@
 """P70: the last release's own programs are replaced by today's, as docs/operate/upgrades.md says, while people write."""
 import re
 
+import pytest
 from harness import Lab, ahead, eventually, local
 from harness.faulty_disks import FaultyDisks
 from harness.rigs.cluster import await_spare, fresh_client
 from harness.rigs.releases import EARLIER, needs_earlier_release, release
+from harness.rigs.spool import CONTENT, STREAMS, order, set_aside, spooled, start_writer
 from harness.writer import Writer
 
 pytestmark = needs_earlier_release
@@ -69,6 +71,30 @@ def test_two_upgraded_servers_crash_and_go_back_with_writes_that_only_their_logs
         with release(EARLIER):
             lab.server("all", "start")
             fresh_client(lab).plain(f"cmp small {lab.scratch}/small; cmp large {lab.scratch}/large", timeout=60)
+    finally:
+        lab.__exit__()
+
+
+@pytest.mark.parametrize("flags, expected", [("0", CONTENT), ("os.O_APPEND", b"old" + CONTENT)], ids=["overwrites", "appends"])
+def test_a_spool_and_a_crashed_cluster_are_upgraded_together(flags, expected):
+    """P127. The file's first version is only in the logs, and the spooled writes must still be known to follow from it."""
+    with release(EARLIER):
+        lab = Lab(servers=3).__enter__()
+    try:
+        with release(EARLIER):
+            ann, before = lab.client("ann", settings=STREAMS["settings"]), eventually(lambda: cluster_version(lab))
+            writer = start_writer(lab, ann, flags)
+            ann.link("--cut")
+            order(writer, "for _ in range(200): os.write(file, bytes(range(251)) * 100)")
+            ann.daemon("kill"), lab.server("all", "kill")
+        assert spooled(ann)
+        lab.server("all", "start"), ann.link("--heal")
+        eventually(lambda: cluster_version(lab) > before)
+        ann.daemon("start")
+        eventually(lambda: not spooled(ann))
+        assert set_aside(ann) == {}
+        assert [(client.mount / "file").read_bytes() == expected for client in (ann, fresh_client(lab))] == [True, True]
+        ahead(f"fsck {lab.folder}")
     finally:
         lab.__exit__()
 
