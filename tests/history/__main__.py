@@ -16,7 +16,7 @@ from .sites import checker as site_checker, recorder as site_recorder
 
 SCHEDULES = faults.ServerFaults, faults.VolumeFaults, faults.ClientFaults
 FAULTS = sorted({name for schedule in SCHEDULES for name in schedule.PACK + schedule.HARSH})
-HARSH = sorted({name for names in (*recorder.HARSH_LANES, *(schedule.HARSH for schedule in SCHEDULES)) for name in names})
+HARSH = sorted({name for names in (*recorder.HARSH_LANES, [recorder.ALONE], *(schedule.HARSH for schedule in SCHEDULES)) for name in names})
 
 
 def parse_arguments():

@@ -3,6 +3,7 @@ import errno
 import itertools
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .order import APPENDED, WRITES, Graph, History, key_of
@@ -13,7 +14,8 @@ AIMS = {"killed": "P100", "synchronous": "P99", "mapped": "P28", "wal": "P44", "
         "copied": "P150 P152 P153",
         "overtaken": "P124 P125", "spool": "P127", "handover": "P129", "ended": "P130",
         "restarted": "P186", "kept": "P197", "outlived": "P245", "renamed": "P232", "watched": "P195 P196",
-        "gateway": "P223", "bulk": "P207"}  # of the trials that have one
+        "gateway": "P223", "bulk": "P207", "claimed": "P28 P138", "stamped": "P39", "blackout": "P127", "piped": "P351", "full": "P66",
+        "broken": "P412", "asleep": "P411"}  # of the trials that have one
 SILENCES = ("cut", "cut_up", "cut_down", "pause_daemon", "long_cut", "long_pause", "stopped_clock")
 
 
@@ -34,7 +36,7 @@ class TrialCheck:
     def findings(self):
         self.counts["operations"] += sum(len(actor["reports"]) for run in self.runs for actor in run["actors"])
         for check in (self.outcomes, self.output, self.values, self.logs, self.losses, self.order, self.locks, self.offsets, self.disks,
-                      self.bystander, self.times, self.walls, self.quota, self.spool, self.overflows):
+                      self.bystander, self.times, self.walls, self.room, self.full, self.quota, self.spool, self.overflows):
             for promises, sort, text in check():
                 if self.trial["kind"] in AIMS:
                     promises = " ".join(dict.fromkeys([*promises.split(), *AIMS[self.trial["kind"]].split()]))
@@ -298,6 +300,35 @@ class TrialCheck:
             if refused := [step for step in owner if "refused" in step.report]:
                 yield "P1 P89", "an owner was refused", f"{refused[0]} {refused[0].report}"
 
+    def room(self) -> Iterator[tuple[str, str, str]]:
+        """A server whose disk is nearly full shows that disk's figures, and not the quota's."""
+        facts = self.trial["facts"]
+        for _, filler in self.actors("filler"):
+            spells = list(self.spells(self.history.by_actor[filler["number"]]))
+            for step in self.history.steps.values():
+                if "free" not in step.report:
+                    continue
+                faults = self.faults_during(step.begin - 60, step.end, "servers")  # It keeps that figure for a minute.
+                if step.report["total"] != facts["total"] // 4096 * 4096:
+                    if not any(fault["kind"] in ("nearly_full_disk", "full_disk") for fault in faults):
+                        yield "P1 P107", "statfs showed another limit", f"{step} {step.report}, {facts}, {self.context(step.run)}"
+                    continue
+                states = {is_open for is_open, since, until in spells if since < step.begin and step.end < until}
+                if step.actor == filler["number"]:
+                    states = {step.index % 6 in (0, 5)}  # It looks before and after each of its changes.
+                self.counts["figures of free space"] += len(states)
+                if states - {step.report["free"] == facts["edge"]}:
+                    yield "P1 P107", "statfs showed a stale figure", f"{step} {step.report}, {facts}, {self.context(step.run)}"
+
+    def full(self) -> Iterator[tuple[str, str, str]]:
+        for step in self.history.steps.values():
+            if "full_at" in self.trial["facts"] and "refused" in step.report:
+                self.counts["writes to full disks"] += 1
+                if step.verb != "put" or step.report["end"] < self.trial["facts"]["full_at"]:
+                    yield "P16", "a call that had room was refused", f"{step} {step.report}, {self.context(step.run)}"
+                elif step.happened:
+                    yield "P23 P40", "a refused write was made", f"{step} {step.report}, {self.context(step.run)}"
+
     def times(self):
         """Whoever has seen one state of a folder has seen the same time."""
         first = {}
@@ -340,7 +371,7 @@ class TrialCheck:
                 self.counts["unwaited writes that were saved"] += 1
             elif step.report["wrote"] in facts["set_aside"]:
                 self.counts["unwaited writes set aside" + " with no colleague" * (not facts["has_colleague"])] += 1
-            else:
+            elif step.report["end"] < facts.get("synced_at", math.inf):  # A power cut spares only what came before the `sync`.
                 missing.append(step)
         if missing:
             yield "P127", "a write that had returned is nowhere", f"{missing[0]}, and {len(missing) - 1} more; {self.context(missing[0].run)}"

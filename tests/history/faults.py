@@ -12,7 +12,7 @@ from harness import etcd
 
 from .ballast import Ballast
 from .machine import drop_unsynced
-from .rig import CLIENT_PORT, GROUPS, LOCK_LEASE, ROUND_TRIPS, VIRTUAL, VOLUMES, Failed, group_of, now, run
+from .rig import CLIENT_PORT, GROUPS, LOCK_LEASE, ROUND_TRIPS, VIRTUAL, Failed, group_of, now, run
 
 
 class Schedule:
@@ -46,7 +46,8 @@ class ServerFaults(Schedule):
     PACK = ("kill_one", "kill_group", "kill_all", "two_outages", "pause_one", "pause_group", "partition", "part_groups",
             "part_groups_slow_log", "part_groups_slow_log", "slow_disk", "kill_etcd", "wipe", "old_disk", "old_device", "rolling_restart",
             "replace", "removal_broken_off", "grow", "broken_refill")
-    HARSH = ("failed_read", "corrupt_read", "lose_power") * 3 + ("failed_sync", "nearly_full_disk", "full_disk", "wrong_clock") * 2
+    HARSH = ("failed_read", "corrupt_read", "lose_power") * 3 + ("failed_sync", "nearly_full_disk", "full_disk", "wrong_clock") * 2 + (
+        "slow_spare",)
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -154,6 +155,17 @@ class ServerFaults(Schedule):
         self.nap(2, 5)
         for each in slots:
             self.rig.slow_file(each).unlink()
+
+    def slow_spare(self, slot):
+        """One server's disk stays slow until `cluster status` no longer counts it as a spare."""
+        self.rig.slow_file(slot).write_text("800")
+        deadline = now() + 60
+        while "0 more may fail" not in (status := self.rig.status()):
+            if now() > deadline:
+                self.rig.trouble("P413", f"each sync of server {self.rig.ids[slot]} has taken 800 ms for a minute:\n{status}")
+                break
+            time.sleep(0.3)
+        self.rig.slow_file(slot).unlink()
 
     def fail_disk(self, slot, fault, one_in=1, cold=False):
         """The server may stop, and is then started again. One that starts `cold` has nothing cached, and reads much."""
@@ -350,7 +362,7 @@ class VolumeFaults(Schedule):
     PACK = ("move", "move", "move", "move_given_up")
 
     def strike(self, name):
-        rig, path = self.rig, self.dice.choice([path for path in VOLUMES if path not in ("one", "two")])
+        rig, path = self.rig, self.dice.choice([path for path in self.rig.paths if path not in ("one", "two")])
         try:
             home = rig.insist(lambda _: rig.volumes())[path]["group"]
             words = ["volume", "move", rig.lab, path, "--group"]

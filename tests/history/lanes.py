@@ -4,11 +4,17 @@ import itertools
 import shutil
 
 from .bulk import Bulk
+from .claimed import Claimed
 from .foretold import Foretold
 from .gateway import Gateway
-from .outages import Ended, Outlived, Overtaken, Restarted, Spool
+from .operated import Asleep, Broken
+from .outages import Blackout, Ended, Outlived, Overtaken, Restarted, Spool
+from .piped import Piped
 from .renamed import Renamed
 from .rig import Failed
+from .rolled import Rolled
+from .room import Full, Room
+from .stamped import Stamped
 from .trials import (Archive, Bystander, Copied, Crowd, Handover, Kept, Killed, Leased, Lists, Litmus, Mapped, Order, Quota,
                      Revoke, Sigkill, Sqlite, Synchronous, Temporary, Wal, Walls)
 from .watched import Watched
@@ -16,8 +22,10 @@ from .watched import Watched
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
                                                    Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased, Kept,
                                                    Foretold, Overtaken, Ended, Spool, Copied, Restarted, Gateway, Bulk,
-                                                   Outlived, Renamed, Watched)}
-PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
+                                                   Outlived, Renamed, Watched, Claimed, Stamped, Room, Full, Blackout,
+                                                   Piped, Rolled, Broken, Asleep)}
+PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127", "blackout": "P127",
+              "piped": "P351", "rolled": "P416", "full": "P66"}
 
 
 def play_trials(rig, dice, kinds, finished):

@@ -1,4 +1,5 @@
 """Trials that cut their own client off, and then harm it. Random faults rarely meet the moment that they need."""
+import os
 import shutil
 import signal
 import time
@@ -154,3 +155,27 @@ class Restarted(Outage):
         self.heal()
         self.start_daemon()
         self.note("replace_daemon_under_job")
+
+
+class Blackout(Spool):
+    """As `spool`, but the machine loses power a moment after a `sync`. Its disk keeps any part of what was written since."""
+
+    def harm(self, victim):
+        unsaved = self.rig.lab / self.SEAT.client / "state/unsaved"
+        self.facts["synced_at"] = now()
+        self.rig.command("daemon", self.SEAT.client, "pause")
+        synced = {path: path.read_bytes() for path in unsaved.glob("*/*")}
+        self.rig.command("daemon", self.SEAT.client, "resume")
+        if self.dice.random() < 0.5:
+            self.heal()
+        time.sleep(self.dice.uniform(0, 0.3))
+        self.rig.command("daemon", self.SEAT.client, "kill")
+        victim.finish()
+        for path in sorted({*synced, *unsaved.glob("*/*")}):
+            if path.exists():
+                os.truncate(path, self.dice.randint(len(synced.get(path, b"")), path.stat().st_size))
+            elif self.dice.random() < 0.5:  # Its removal had not reached the disk.
+                path.write_bytes(synced[path])
+        for run in list(unsaved.iterdir()):  # Each name starts with the id of its boot.
+            run.rename(run.with_name(f"earlier{run.name}"))
+        self.note("client_loses_power", fatal=True)

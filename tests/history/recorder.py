@@ -1,6 +1,5 @@
 """Runs the load and the faults together, and then looks at all that is left."""
 import contextlib
-import hashlib
 import os
 import random
 import subprocess
@@ -11,13 +10,16 @@ from concurrent.futures import ThreadPoolExecutor
 from .faults import ClientFaults, ServerFaults, VolumeFaults
 from .lanes import TRIALS, play_trials
 from .rig import BIN, Failed, Record, Rig, Seat, now, run
+from .trees import describe, differences
 from .worker import is_sound
 
 LANES = (["order"], ["order", "copied"], ["crowd"], ["crowd"],
          ["sigkill", "order"], ["litmus"], ["litmus", "gateway"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
-         ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive"], ["handover"], ["quota", "order", "revoke", "order"],
-         ["temporary"], ["foretold"], ["overtaken", "ended", "outlived"], ["spool", "restarted"])
-HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased", "kept"], ["bulk"], ["bulk"], ["renamed"], ["watched"])
+         ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive", "piped"], ["handover"], ["quota", "order", "revoke", "order"],
+         ["temporary"], ["foretold"], ["overtaken", "ended", "outlived"], ["spool", "restarted", "blackout"])
+HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased", "kept"], ["bulk"], ["bulk"], ["renamed"], ["watched"],
+               ["claimed", "stamped"], ["room"], ["rolled"], ["broken"], ["asleep"])
+ALONE = "full"  # It is in no lane, since it would make the others fail.
 
 
 def lanes_for(trials, harsh):
@@ -27,9 +29,11 @@ def lanes_for(trials, harsh):
     lanes = LANES + HARSH_LANES * harsh
     if trials is None:
         return lanes
+    if ALONE in trials:
+        return [[ALONE]]
     spare = [kind for kind in trials
              if kind not in ("bulk", "walls", "lists", "archive", "quota", "revoke", "overtaken", "ended", "spool", "restarted", "kept",
-                             "outlived", "renamed", "watched")]
+                             "outlived", "renamed", "watched", "piped", "blackout", "room", "rolled", "broken", "asleep")]
     return [kinds for lane in lanes if (kinds := [kind for kind in lane if kind in trials] or spare)]
 
 
@@ -46,39 +50,22 @@ def keep_searching(rig, known):
         search_disks(rig, known)
 
 
-def describe(folder):
-    """All that a backup promises to keep of each name below a local folder."""
-    found = {}
-    for parent, folders, files in os.walk(folder):
-        for name in folders + files:
-            path = os.path.join(parent, name)
-            status = os.lstat(path)
-            if os.path.islink(path):
-                content = os.readlink(path)
-            elif name in files:
-                with open(path, "rb") as file:
-                    content = [hashlib.file_digest(file, "sha256").hexdigest(), [os.getxattr(path, key).hex() for key in os.listxattr(path)]]
-            else:
-                content = None
-            found[os.path.relpath(path, folder)] = [status.st_mode, status.st_uid, status.st_gid, status.st_mtime_ns, content]
-    return found
-
-
 def restore_everything(rig):
     """A backup of the whole share, restored into a new cluster, must give the same export."""
     other, backup = rig.top / "other", rig.top / "backups/all"
     rig.ahead("export", rig.mount("fresh"), rig.top / "before", timeout=900)
-    rig.ahead("backup", rig.lab, backup)
+    saved_at_once, restored_at_once = random.choices([1, 8, 64], k=2)
+    rig.ahead("backup", rig.lab, backup, "--parallel", saved_at_once)
     run(BIN / "ahead-lab", "up", other, "--servers=1", f"--owner={os.getpid()}")
     try:
-        rig.ahead("restore", other, backup)
+        rig.ahead("restore", other, backup, "--parallel", restored_at_once)
         run(BIN / "ahead-lab", "client", other, "restored", "--rtt=0ms", "--user=0:0")
         rig.ahead("export", other / "restored/mnt", rig.top / "after", timeout=900)
     finally:
         run(BIN / "ahead-lab", "down", other)
     before, after = describe(rig.top / "before"), describe(rig.top / "after")
-    differences = [[path, before.get(path), after.get(path)] for path in sorted(before | after) if before.get(path) != after.get(path)]
-    rig.record.add("restored", names=len(before), differences=differences[:100])
+    rig.record.add("restored", names=len(before), differences=differences(before, after)[:100],
+                   parallel=[saved_at_once, restored_at_once])
 
 
 def close(rig, finished):
@@ -90,7 +77,7 @@ def close(rig, finished):
 
     def read_again(trial):
         names = [name for name in trial.readable() if trial.things[name]["place"] != "local"]
-        if trial.done[-1]["actors"][0]["role"] == "final" and not trial.facts.get("removed"):
+        if trial.done and trial.done[-1]["actors"][0]["role"] == "final" and not trial.facts.get("removed"):
             rig.record.add("closing", number=trial.number, run=trial.alone([("get", name) for name in names], "final", seat=Seat("fresh", 0)))
 
     with ThreadPoolExecutor(6) as pool:
@@ -123,7 +110,7 @@ def guarded(rig, promise, work, *arguments):
 def record(folder, minutes, seed, trials=None, faults=None, harsh=False, earlier=None):
     """`trials` and `faults` name the only kinds to use."""
     if earlier:  # These need every server upgraded.
-        trials = [kind for kind in trials or TRIALS if kind not in ("gateway", "renamed")]
+        trials = [kind for kind in trials or TRIALS if kind not in ("gateway", "renamed", "room", "rolled", "broken", "asleep", ALONE)]
     dice, rig, finished, on_disks = random.Random(seed), Rig(Record(folder), harsh, earlier), [], set()
     try:
         rig.up(crowded=seed % 2 == 0)

@@ -18,9 +18,10 @@ from .machine import Machine, take_as_synced
 HERE = Path(__file__).resolve().parent
 BIN = Path(os.environ.get("AHEAD_BIN", HERE.parents[1] / "build/bin")).resolve()
 CLIENT_PORT, EVERYBODY = 17440, 4300
-DIRECTORY_REFRESH, LOCK_LEASE = 1, 10  # seconds
+DIRECTORY_REFRESH, LOCK_LEASE, SLEEP_AFTER = 1, 10, 2  # seconds
 GROUPS = {1: (1, 2, 3), 2: (4, 5, 6)}
 VOLUMES = {"one": 1, "two": 2, "three": 1, "four": 2, "vault": 2, "quota": 1, "wall/inner": 2}
+HARSH_VOLUMES = {"room": 1, "rolled": 2, "broken": 1, "drowsy": 2}  # each for one kind of trial
 SHELF = "shelf"  # a folder with one more volume, whose name keeps changing
 QUOTA = 128 * 1024
 DEFECT = re.compile(r".*(internal error at|terminate called|Sanitizer|[Aa]ssertion).*")
@@ -83,14 +84,14 @@ class Record:
         return entries
 
 
-def run(*words, env=None, timeout=300):
+def run(*words, env=None, timeout=300, shown=1500):
     try:
         done = subprocess.run(list(map(str, words)), env=os.environ | (env or {}), stdin=subprocess.DEVNULL,
                               capture_output=True, errors="replace", timeout=timeout)
     except subprocess.TimeoutExpired:
         raise Failed(f"{' '.join(map(str, words))}: no end after {timeout} s") from None
     if done.returncode:
-        raise Failed(f"{' '.join(map(str, words))}: status {done.returncode}: {(done.stdout + done.stderr)[-1500:]}")
+        raise Failed(f"{' '.join(map(str, words))}: status {done.returncode}: {(done.stdout + done.stderr)[-shown:]}")
     return done.stdout
 
 
@@ -113,6 +114,7 @@ class Rig:
         self.lab, self.members, self.local = self.top / "lab", self.top / "members", self.top / "local"
         self.ids = {slot: slot for slots in GROUPS.values() for slot in slots}
         self.earlier, self.outdated = earlier, {*self.ids, *NOT_UPGRADED} if earlier else set()
+        self.paths = VOLUMES | (HARSH_VOLUMES if harsh else {})  # of volumes, with their first groups
         self.unmounted, self._routes, self._started = set(), {}, []
         self.shim = {"LD_PRELOAD": str(self.top / "shim.so"), "HISTORY_MEMBERS": str(self.members)}
 
@@ -135,14 +137,18 @@ class Rig:
             (self.members / f"u{seat.uid}/{EVERYBODY}").touch()
         settings = [f'directory_refresh = "{DIRECTORY_REFRESH}s"', f'lock_lease = "{LOCK_LEASE}s"', 'sweep_every = "20s"']
         self.settings = settings + ["spread_above = 2"] * crowded
+        if self.harsh and not self.earlier:
+            self.settings.append(f'sleep_after = "{SLEEP_AFTER}s"')
         self.command("up", "--servers=6", "--groups=2", "--peer-rtt=0ms", f"--owner={os.getpid()}", *(f"--set={line}" for line in self.settings))
         self.network = tomllib.loads((self.lab / "lab.toml").read_text())["network"]
         self._link_the_groups()
         self.add_client("near", "0ms", "off", "--user=0:0")
         run("mkdir", "-m777", self.mount("near") / "root", self.mount("near") / "wall", self.mount("near") / SHELF)
-        for path, group in (VOLUMES | {f"{SHELF}/none": 2}).items():
+        for path, group in (self.paths | {f"{SHELF}/none": 2}).items():
             self.ahead("volume", "create", self.lab, path, "--group", group)
         self.ahead("quota", "set", self.lab, "quota", QUOTA, "--each-user")
+        if self.harsh:
+            self.ahead("quota", "set", self.lab, "room", "2GiB")  # which has its files counted
         office = self._start_office_cache()
         for seat, (rtt, leases, *options) in WORKSTATIONS.items():
             if self.harsh and seat.client == VIRTUAL:
@@ -270,7 +276,7 @@ class Rig:
 
     def status(self):
         try:
-            return self.ahead("cluster", "status", self.lab)
+            return self.ahead("cluster", "status", self.lab, shown=1 << 20)
         except Failed as failure:
             return str(failure)
 

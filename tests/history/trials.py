@@ -401,11 +401,14 @@ class Archive(Order):
                 for index, step in enumerate(actor["steps"]):
                     step[2] = round(index * 0.15, 4)
 
-    def timed(self, words_of):
+    def back_up(self, file, *options):
+        self.rig.ahead("backup", self.rig.lab, file, "--volume", "vault", *options)
+
+    def timed(self, command):
         """Returns the number of the attempt that succeeded, and when that began and ended."""
         def attempt(number):
             begin = now()
-            self.rig.ahead(*words_of(number))
+            command(number)
             return number, {"begin": begin, "end": now()}
         time.sleep(self.dice.uniform(0.2, 1))
         return self.rig.insist(attempt)
@@ -423,13 +426,13 @@ class Archive(Order):
     def meanwhile(self, runs):
         rig, own = self.rig, f"t{self.number}"
         self.full, self.later = rig.top / f"backups/{own}.full", rig.top / f"backups/{own}.later"
-        attempt, self.taken = self.timed(lambda number: ["snapshot", "create", rig.lab, "vault", f"{own}-{number}", "--keep-for", "5m"])
+        attempt, self.taken = self.timed(lambda number: rig.ahead("snapshot", "create", rig.lab, "vault", f"{own}-{number}", "--keep-for", "5m"))
         self.snapshot = f"vault/.snapshot/{own}-{attempt}/{own}"
         begin = now()
         rig.ahead("clone", rig.mount("near") / f"vault/{own}", rig.mount("near") / f"vault/{own}.live")
         cloned = {"begin": begin, "end": now()}
-        self.backups = {self.full: self.timed(lambda _: ["backup", rig.lab, self.full, "--volume", "vault"])[1],
-                        self.later: self.timed(lambda _: ["backup", rig.lab, self.later, "--volume", "vault", "--since", self.full])[1]}
+        self.backups = {self.full: self.timed(lambda _: self.back_up(self.full))[1],
+                        self.later: self.timed(lambda _: self.back_up(self.later, "--since", self.full))[1]}
         self.read_copy("snapshot", self.snapshot, self.taken, self.seats(1)[0])
         self.read_copy("live clone", f"vault/{own}.live", cloned)
 
