@@ -44,9 +44,10 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* roots) {
 
 ssize_t read_request(int device, void* buffer, size_t size, void* roots) {
   ExportState& state = ExportState::of(roots);
-  const ssize_t length = state.reader_throttle.read_request(device, buffer, size);
-  if (length <= 0) return length;
   auto& header = *static_cast<fuse_in_header*>(buffer);
+  const ssize_t length = state.reader_throttle.read_request(
+      device, header, [&] { return read(device, buffer, size); });
+  if (length <= 0) return length;
   if (header.nodeid >> 62) header.nodeid = 0;  // from a damaged handle: no Ino has those bits
   // Their thread does not wait for these, so they may be read in the middle of its next handle.
   if (header.opcode != FUSE_RELEASE && header.opcode != FUSE_RELEASEDIR) {

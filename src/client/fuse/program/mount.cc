@@ -109,18 +109,22 @@ ssize_t read_request(int device, void* buffer, size_t size, void* state) {
     return answer_for_writer_file(device, request) || mount.common->mirrors.intercept(request) ||
            mount.sync_barriers.intercept(request);
   };
+  const auto read_in_order = [&] {
+    const auto turn = mount.page_keeper.turn_to_read();
+    const ssize_t length = read(device, buffer, size);
+    if (length > 0) mount.page_keeper.note_request(*header);
+    return length;
+  };
   ssize_t length = 0;
   do {
-    const auto turn = mount.page_keeper.turn_to_read();
     header->len = 0;
     try {
-      length = mount.reader_throttle.read_request(device, buffer, size);
+      length = mount.reader_throttle.read_request(device, *header, read_in_order);
     } catch (...) {
       // Workers::run() cancels this thread, and that can strike once `read` has taken a request.
       if (header->len != 0) succession::hold(header->unique, header->opcode);
       throw;
     }
-    if (length > 0) mount.page_keeper.note_request(*header);
     if (length > 0 && header->nodeid == kPrivateNode) header->nodeid = kByInodeNode;
   } while (length > 0 && is_about_hidden_file(length));
   if (length > 0 && header->opcode == FUSE_INIT)
