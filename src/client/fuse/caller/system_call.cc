@@ -372,21 +372,24 @@ std::string as_in_mount_table(std::string_view name) {
   return text;
 }
 
-std::vector<std::string> names_of_mount_points_on(pid_t thread, dev_t device) {
+MountsSeen mounts_seen_by(pid_t thread, dev_t device) {
   std::ifstream table(concat("/proc/", thread, "/mountinfo"));
   const std::string wanted = concat(major(device), ":", minor(device));
   std::set<std::string> elsewhere;  // a chroot does not show the mount that it is in
   std::vector<std::pair<std::string, std::string>> points;
+  MountsSeen seen{.may_be_read_only = !table.is_open()};
   for (std::string id, parent, number, root, point, rest;
        std::getline(table >> id >> parent >> number >> root >> point, rest);) {
     if (number != wanted) elsewhere.insert(id);
+    // Both the mount's options and its file system's begin so. Spaces in paths are escaped.
+    seen.may_be_read_only |=
+        number == wanted && (rest.find(" ro,") != rest.npos || rest.find(" ro ") != rest.npos);
     points.emplace_back(parent, point.substr(point.rfind('/') + 1));
   }
-  std::vector<std::string> names;
   for (auto& [parent, name] : points) {
-    if (!elsewhere.contains(parent)) names.push_back(std::move(name));
+    if (!elsewhere.contains(parent)) seen.points.push_back(std::move(name));
   }
-  return names;
+  return seen;
 }
 
 bool anybody_has_mount_point_called(dev_t device, std::string_view name) {
@@ -400,7 +403,7 @@ bool anybody_has_mount_point_called(dev_t device, std::string_view name) {
       return std::filesystem::read_symlink(concat("/proc/", process, path), hidden);
     };
     if (!views.emplace(link("/ns/mnt"), link("/root")).second && !hidden) return false;
-    return std::ranges::count(names_of_mount_points_on(std::stoi(process), device), wanted) > 0;
+    return std::ranges::count(mounts_seen_by(std::stoi(process), device).points, wanted) > 0;
   });
 }
 
@@ -408,17 +411,6 @@ bool has_mount_point_called(pid_t thread, std::string_view name) {
   const Result<std::string> table = read_file(concat("/proc/", thread, "/mountinfo"));
   // Then comes "ro" or "rw".
   return !table || table->find(concat("/", as_in_mount_table(name), " r")) != std::string::npos;
-}
-
-bool may_have_read_only_mount(pid_t thread, dev_t device) {
-  std::ifstream table(concat("/proc/", thread, "/mountinfo"));
-  const std::string wanted = concat(major(device), ":", minor(device));
-  // Both the mount's options and its file system's begin so. Spaces in paths are escaped.
-  for (std::string id, number, rest; std::getline(table >> id >> id >> number, rest);) {
-    if (number == wanted && (rest.find(" ro,") != rest.npos || rest.find(" ro ") != rest.npos))
-      return true;
-  }
-  return !table.is_open();
 }
 
 std::string link_to_start(pid_t thread, int start) {

@@ -108,14 +108,15 @@ std::optional<KernelInode> kernel_inode(const std::string& path, int flags = 0);
 
 // Whether anything is mounted on a folder of that name, anywhere that the thread can see.
 bool has_mount_point_called(pid_t thread, std::string_view name);
-// The last names of the mount points that lie on that device, each as_in_mount_table().
-std::vector<std::string> names_of_mount_points_on(pid_t thread, dev_t device);
-// Whether one of those has that name, for any process. It is slow.
+// What a thread's table of mounts says of one device.
+struct MountsSeen {
+  std::vector<std::string> points;  // the last names of those on it, each as_in_mount_table()
+  bool may_be_read_only = false;    // some mount of it, such as a bind mount
+};
+MountsSeen mounts_seen_by(pid_t thread, dev_t device);
+// Whether one of those points has that name, for any process. It is slow.
 bool anybody_has_mount_point_called(dev_t device, std::string_view name);
 std::string as_in_mount_table(std::string_view name);
-
-// Whether the thread can see a read-only mount of that device, such as a bind mount.
-bool may_have_read_only_mount(pid_t thread, dev_t device);
 
 // Of the threads that we may look at, those that wait for a kernel's lock in a rename, on any
 // mount.

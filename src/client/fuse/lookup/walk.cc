@@ -213,8 +213,7 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   const bool defers = !careful_ && !waits_early && goes_on(ino, name, *found) &&
                       may_leave_guesses_open(paths_, some_confirmed_) && knows_every_name() &&
                       !may_kernel_refuse(folder, name, *found) &&
-                      (has_deferred || !may_meet_read_only_mount()) &&
-                      !may_be_mount_point(name, has_deferred);
+                      !may_meet_other_mount(name, has_deferred);
   std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
                                 {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
   // A look-up in it would bring that guess.
@@ -262,13 +261,12 @@ bool Walk::may_sketch(Ino folder, std::string_view name) const {
   return cached == Ino::none || !dentries_.knows(cached);
 }
 
-bool Walk::may_meet_read_only_mount() const {
-  return paths_[0].goal != Goal::none && may_have_read_only_mount(thread_, device_);
-}
-
-bool Walk::may_be_mount_point(std::string_view name, bool has_looked) {
-  if (!has_looked) mount_points_ = names_of_mount_points_on(thread_, device_);
-  return std::ranges::count(mount_points_, as_in_mount_table(name)) > 0;
+bool Walk::may_meet_other_mount(std::string_view name, bool has_looked) {
+  if (!has_looked) {
+    mounts_ = mounts_seen_by(thread_, device_);
+    if (paths_[0].goal != Goal::none && mounts_.may_be_read_only) return true;
+  }
+  return std::ranges::count(mounts_.points, as_in_mount_table(name)) > 0;
 }
 
 bool Walk::knows_every_name() const {

@@ -126,10 +126,9 @@ class Walk {
   // False if the kernel may walk a symlink outside the mount, whose target we never hear of. Its
   // names could then pass for others in the call's paths that are spelt the same.
   bool knows_every_name() const;
-  // The kernel then refuses a change by itself, and sends no request that could check the guesses.
-  bool may_meet_read_only_mount() const;
-  // The kernel then crosses to another file system, and likewise sends no further request.
-  bool may_be_mount_point(std::string_view name, bool has_looked);
+  // The kernel refuses a change on a read-only mount by itself, and crosses to another file system
+  // at a mount point. Either way it sends no request that could check the guesses.
+  bool may_meet_other_mount(std::string_view name, bool has_looked);
   // Linux holds a folder's lock during the first look-up of a name in it. If that is another
   // volume's root, the caller had better wait for that volume in its next request. This says
   // whether the kernel is sure to make one before it uses more than the root's number.
@@ -170,7 +169,7 @@ class Walk {
   std::vector<CallPath> paths_;  // the call's, and the targets of the symlinks on the way
   OpenGuesses open_guesses_;
   int renewals_ = 0;  // in a row
-  std::vector<std::string> mount_points_;
+  MountsSeen mounts_;
   Ino listed_{};
   bool some_confirmed_ = false;
   bool careful_ = false;         // this is the walk after an ESTALE
