@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from costs import processor_seconds
 from measure import PATIENCE, RTT, Figure, benchmark, milliseconds
 
 from harness import PYTHON, Lab, local
@@ -114,6 +115,26 @@ def mount_trees(lab: Lab, options: Namespace) -> Iterator[Figure]:
     job.read_line()
     time.sleep(2)  # the servers lease nothing that has just changed
     yield Figure("ls -l of 3,000 files that a running job has made", seconds_for(office, "ls -l new", 3001), "s", "", True)
+
+
+@benchmark
+def mount_writes(lab: Lab, options: Namespace) -> Iterator[Figure]:
+    """Small new files and one large one, beside the servers"""
+    writer, reader = lab.client("writer", mbit=0), lab.client("reader", mbit=0)
+    files, megabytes = 500, 5 * options.size
+    creates, costs = [], []
+    for run in range(options.runs):
+        create = f"mkdir {run}; cd {run}; for n in {{1..{files}}}; do echo $n >$n; done"
+        creates.append(writer.plain(create).seconds * 1000 / files)
+        assert reader.run(f"cd {run}; cat {{1..{files}}}").output.split() == [str(n + 1) for n in range(files)]
+        wanted = local(f"head -c {megabytes}MB /dev/urandom | tee large | cksum", lab.scratch).output
+        before = processor_seconds(writer.pid)
+        writer.plain(f"dd if={lab.scratch}/large of={run}/large bs=1M conv=fsync status=none", timeout=PATIENCE)
+        costs.append((processor_seconds(writer.pid) - before) * 1000 / megabytes)
+        assert reader.run(f"cksum <{run}/large", timeout=PATIENCE).output == wanted
+    yield Figure("A small new file", statistics.median(creates), "ms", "", True)
+    cost = statistics.median(costs)
+    yield Figure("The daemon's processor time for a GB written", cost, "s", "3", cost <= 3)
 
 
 @benchmark
