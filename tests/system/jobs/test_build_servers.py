@@ -48,12 +48,27 @@ def test_a_server_outlives_its_command_and_its_writes_are_saved_before_its_answe
                                      timeout=60).output.split()
             pids.add(int(pid))
             assert (centre.mount / path / "built").read_text() == f"{name}\n"
-            assert folder == path or (chaos != "0" and name == "b")  # another job may find a relay at that pid
+            assert folder == path
         assert len(pids) == 1
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGTERM)
     eventually(lambda: not proc_file(pid, "cmdline"))
+
+
+@pytest.mark.parametrize("is_local", [False, True], ids=["on the share", "on local disk"])
+def test_a_server_that_was_rolled_back_as_it_started_shows_its_folder_at_its_pid(lab, is_local):
+    """Bazel's client would restart it otherwise."""
+    stale = Stale(lab, f"""{PYTHON} -uc 'import os, socket
+os.setsid(), os.chdir("{lab.scratch if is_local else "."}"), print("ready"), input(), open(os.environ["PWD"] + "/header").read()
+listener = socket.create_server(("127.0.0.1", 0)); print(os.getpid(), os.getcwd()), input()
+os.mkdir("next"), os.chdir("next"), print(os.getpid(), os.getcwd()), input()'; true""")
+    stale.office.link("--heal")
+    for _ in range(2):
+        pid, folder = stale.job.read_line().split()
+        assert os.readlink(f"/proc/{pid}/cwd") == folder
+        stale.job.tell()
+    stale.heal()
 
 
 def test_a_wrapper_that_adopts_orphans_does_not_wait_to_hear_that_there_are_none(lab):

@@ -97,6 +97,14 @@ void unlock_if_asked(const siginfo_t& marker) {
   sys(SYS_munmap, page, kPage);
 }
 
+// See have_relay_enter_cwd().
+void enter_cwd_if_asked(const siginfo_t& marker) {
+  if (marker.si_code != kRuntimeCode || marker.si_utime != 0 || marker.si_stime == 0) return;
+  Path path;
+  path.assign("/proc/"), path.append(Decimal(marker.si_stime)), path.append("/cwd");
+  sys(SYS_chdir, path.c_str());
+}
+
 [[noreturn]] void pass_on_signals(pid_t supervisor) {
   sys(SYS_prctl, PR_SET_NAME, kRelayName);
   GroupStandIn group;
@@ -104,6 +112,7 @@ void unlock_if_asked(const siginfo_t& marker) {
     if (sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals) < 0) continue;
     if (info.si_code == SI_TIMER) continue;  // the program's old one; its successor has its own
     unlock_if_asked(info);
+    enter_cwd_if_asked(info);
     if (info.si_code == kRuntimeCode && info.si_pid == 0 && info.si_utime != 0)
       hold_exit_of_relay(supervisor, info.si_utime, static_cast<pid_t>(info.si_stime));
     if (info.si_code == kRuntimeCode && info.si_pid == 0 && info.si_uid != 0) {
@@ -185,6 +194,12 @@ void have_relay_stand_for_group() {
   if (!process().has_relay || process().has_session_keeper || real == process().pid) return;
   siginfo_t marker{};
   marker.si_uid = real;
+  send_through(Through::first_relay, marker);
+}
+
+void have_relay_enter_cwd() {
+  siginfo_t marker{};
+  marker.si_stime = thread().real_tid;
   send_through(Through::first_relay, marker);
 }
 

@@ -30,6 +30,9 @@ void have_relay_unlock(int fd, uint64_t offset);
 // The process has made a group, which outsiders take to have the number of its first pid.
 void have_relay_stand_for_group();
 
+// Outsiders read /proc/PID/cwd at the process's first pid. The process must be committed.
+void have_relay_enter_cwd();
+
 // See exit_hold.h.
 void have_relay_hold_exit(uint64_t ticket);
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
@@ -37,13 +38,15 @@ long leads_straight_to(std::string_view path, Ino folder, ShareMount::Id mount) 
 }
 
 void show_cwd() {
-  if (program().cwd == Ino::none) return;
+  static constexpr char kReason[] = "a server's working folder";
   retry_on_restart([]() -> long {
+    if (program().cwd == Ino::none) return process().has_relay ? wait_until_committed(kReason) : 0;
     Path name;
     AHEAD_PASS(get_cwd(name));
-    AHEAD_PASS(wait_until_files_committed("a server's working folder"));
+    AHEAD_PASS(wait_until_files_committed(kReason));
     return enter_share_folder(program().cwd, name);
   });
+  if (process().has_relay) have_relay_enter_cwd();
 }
 
 long find_last_name(Ino folder, std::string_view& name) {
@@ -99,6 +102,7 @@ long enter_folder(Target& folder, const char* path) {
     mine.cwd = Ino::none;
     mine.local_cwd = {};
     mine.cwd_in_proc = proc_name_of(folder);
+    if (mine.shows_cwd) show_cwd();
     return 0;
   }
 

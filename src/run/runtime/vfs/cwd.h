@@ -24,7 +24,8 @@ bool enter_by_name(Ino folder, const Path& name);
 
 // For a process that has begun to listen. If it leads a session it is a server, which other jobs
 // may ask about: Bazel's client restarts a server whose /proc/PID/cwd is not the workspace. From
-// now on the kernel has its true working folder, at the price of a wait for each chdir.
+// now on the kernel has its true working folder, also at its first pid if it has been rolled back,
+// at the price of a wait for each chdir.
 void show_cwd_if_server();
 
 }  // namespace ahead::run
