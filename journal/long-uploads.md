@@ -1,6 +1,6 @@
 # A long upload while a colleague looks
 
-Bug: stress6
+Bug: stress6, upload2 (open)
 
 **The problem.** `cp` of 7 MB over 4 Mbit/s takes 15 s. While a colleague ran `ls` in that folder, it was rolled back again and again, and sent its bytes each time.
 
@@ -11,7 +11,7 @@ the folder. So the guess is wrong. The second try waits behind the first one's b
 | Option | Outcome |
 |---|---|
 | Stop dating after a long late try | Tried alone: no gain, as above |
-| Close the batch before a large write, so that the creation travels alone | Not built. It helps only a copy's first file, and a boundary costs a build checkpoints |
+| Close the batch before a large write, so that the creation travels alone | Built later: see below |
 | Keep a failed batch's content on the server, so that a try takes a round trip | Not built. It needs a change of the protocol, and a limit on what a server keeps |
 | Let a writer run ahead only by what the link has carried in a round trip | Not built. It would avoid the first rollback too, but every job would start slowly |
 | After the first such failure, guess neither times nor dates until the backlog has gone | Chosen |
@@ -27,4 +27,12 @@ One run each, at 80 ms, on a busy machine:
 | `ls` each 0.3 s | 48, 4, 22.5 | 27, 1, 12.0 |
 | `ls -l` each 0.3 s | 113, 7, 52.8 | 20, 1, 8.1 |
 
-**What is left.** The first rollback. The time that `cp` saw was a guess, and it was wrong.
+## The first rollback
+
+The time that `cp` had seen stayed a guess for two seconds, only because its creation shared a batch with the first megabyte. Now a write of 128 KiB or more to an empty file closes the batch first, if that batch
+has shown the file's time (`send_shown_time_ahead`). A boundary may fall anywhere, so no answer changes. The guess is then open for as long as that of any small edit. With a look every second, nine copies of nine went through with no rollback.
+
+A boundary costs checkpoints, so there is at most one such boundary unconfirmed, and none in a batch that may yet shrink.
+
+**What is left** (upload2). A second file's creation queues behind the first one's content, and a listing meanwhile makes the time that `cp` saw truly wrong. It cannot overtake that content, or a colleague would see changes out of order.
+`cp` could wait instead of guessing, but it has made all its guesses before anybody knows that the link is narrow, and `cp -r` would then take a round trip for each file with nobody looking.

@@ -132,6 +132,7 @@ class Journal {
   Position last_change = 0;    // of the share
   Position last_lock = 0;      // or unlock, of the share
   VolumeId last_changed_volume{};
+  Position last_sent_ahead = 0;          // boundary: see send_shown_time_ahead()
   Position last_local = 0;               // of a local file
   Position last_dependency = 0;          // of any process: see Process::depend_through()
   Position last_close = 0;               // that can be seen: see record_visible_close()

@@ -11,14 +11,14 @@ from harness.rigs.operator import ends_within
 from harness.stale import await_rest
 
 
-@pytest.mark.known_bug("stress6", controls=["control"])
 @pytest.mark.lab(leases=True, seconds=600)
 @pytest.mark.parametrize("is_listed", [pytest.param(True, id="listed"), pytest.param(False, id="control")])
 def test_a_look_every_few_seconds_does_not_roll_back_an_upload_over_a_narrow_link(lab, is_listed):
     """P5: a wrong guess undoes nothing else. The known issues excuse only a colleague who polls "without a pause".
 
     A job copies 7 MB from local disk over 4 Mbit/s, and a colleague runs `ls` in that folder every 3 s. `cp` has seen the
-    time of its new file, which is restamped if the colleague looks while the first batch is on its way. So it goes back once."""
+    time of its new file, which is restamped if the colleague looks before the creation arrives.
+    So the creation must not wait for the content."""
     colleague = lab.client("colleague")
     me = lab.client("me", rtt="80ms", mbit=4)
     time.sleep(1)
@@ -32,6 +32,19 @@ def test_a_look_every_few_seconds_does_not_roll_back_an_upload_over_a_narrow_lin
             if is_listed:
                 os.listdir(colleague.mount)
         assert job.finish(timeout=5).stats["rollbacks"] == 0, f"{me.wire_bytes()[0]} bytes sent, with a look every {pause} s"
+
+
+@pytest.mark.known_bug("upload2", controls=["control"])
+@trigger("listed")
+def test_a_look_does_not_roll_back_the_copy_of_a_second_file_over_a_narrow_link(lab, case):
+    """P5. The second file's creation waits for seconds behind the first one's content, and `cp` has seen its time."""
+    colleague, me = lab.client("colleague"), lab.client("me", rtt="80ms", mbit=4)
+    local("head -c 2000000 /dev/urandom >first; echo >second", lab.scratch)
+    job = me.start(f"cp {lab.scratch}/first {lab.scratch}/second .")
+    eventually(lambda: me.wire_bytes()[0] > 500_000)
+    if case == "listed":
+        os.listdir(colleague.mount)
+    assert job.finish().stats["rollbacks"] == 0
 
 
 @pytest.mark.lab(leases=True)

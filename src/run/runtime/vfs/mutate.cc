@@ -114,6 +114,24 @@ long guard_write(const Mutation& write, bool would_fork) REQUIRES_JOB_LOCK {
   return may_go_without ? 0 : need_checkpoint();
 }
 
+// `cp` calls fstat on the file that it has just made, and the time that it sees is a guess until
+// the creation reaches the servers. In one batch with the first megabytes that takes seconds on a
+// narrow link, and a colleague's `ls` meanwhile rolls it back. So the creation goes ahead, by
+// itself. That happens once in a round trip at most: behind other content it would gain nothing.
+long send_shown_time_ahead(const Mutation& write) REQUIRES_JOB_LOCK {
+  constexpr size_t kBulkBytes = 128 * kKiB;
+  Journal& journal = job().journal;
+  if (write.data.size() < kBulkBytes || journal.last_sent_ahead > journal.confirmed ||
+      journal.batch_may_linger())
+    return 0;
+  const Overlay::Node* const node = job().overlay.find(write.ino);
+  if (!node || node->now.size != 0 || node->time_shown_at <= node->last_change ||
+      !journal.close_batch_that_holds(node->last_change))
+    return 0;
+  journal.last_sent_ahead = journal.last_boundary();
+  return need_nothing();
+}
+
 bool is_own_long_write() REQUIRES_JOB_LOCK {
   return job().long_write.real_pid == program().real_pid &&
          job().long_write.thread == thread().number;
@@ -357,7 +375,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     // Clearing a set-user-id bit predicts the next access_version, and a colleague's chmod could
     // give that number to other rights.
     if (planned.touches[0].changes_access) AHEAD_PASS(make_plan(write, true, planned));
-    AHEAD_PASS(admit_change(write, planned));
+    AHEAD_PASS(send_shown_time_ahead(write) ?: admit_change(write, planned));
     if (!would_fork && !actor().may_guess()) return kIsForkCheap;
     AHEAD_PASS(guard_write(write, would_fork.value_or(true)));
     const bool is_guess = actor().may_guess();
