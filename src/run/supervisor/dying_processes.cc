@@ -212,7 +212,8 @@ void DyingProcesses::lift_fence() {
 }
 
 // A command that has ended on a guess would still have been there to get a signal for its whole
-// group, and after a restart nobody has a hold. So all processes go back, and not only the killed.
+// group. So all processes go back, and not only the killed. A restart alone has ended every hold,
+// so those that had one go back and take another. The rest have lost nothing by it.
 Blame DyingProcesses::blame_the_dead(const std::vector<JournalStep>& unconfirmed) {
   const std::vector<Dying> dead = std::exchange(dead_, {});
   const bool has_restarted = std::exchange(has_restarted_, false);
@@ -238,8 +239,11 @@ Blame DyingProcesses::blame_the_dead(const std::vector<JournalStep>& unconfirmed
   Blame blame{
       .causes = {{"a background process", has_restarted ? "lost its daemon" : "was killed"}}};
   job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {
-    if (const Checkpoint* target = process.first_in_doubt())
+    if (killed.empty()) {
+      if (process.exit_hold.ticket != 0) take_back_ended(process, blame);
+    } else if (const Checkpoint* target = process.first_in_doubt()) {
       blame.wrong.push_back({.at = target->at, .process = &process});
+    }
   });
   return blame;
 }

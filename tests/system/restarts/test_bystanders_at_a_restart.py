@@ -16,21 +16,39 @@ file = os.open("log", os.O_WRONLY | os.O_APPEND)
 os.fsync(file), open(sys.argv[1]).readline()
 os.mkdir("new"), os.write(file, b"line"), os.fsync(file)
 print("calm" if resource.getrusage(resource.RUSAGE_THREAD).ru_minflt >= before else "undone")"""
+LARGE = """import os
+file = os.open("trace", os.O_WRONLY | os.O_CREAT)
+memory = b"x" * (400 << 20)
+for _ in range(3):
+    os.write(file, b"line"), os.fsync(file)"""
 
 
-@pytest.mark.known_bug("down10", controls=("control",))
-@pytest.mark.parametrize("last", ["exit", "wait"], ids=["outlives_its_command", "control"])
-def test_a_restart_of_the_daemon_does_not_roll_back_a_background_process(lab, last):
-    """P5: once any process has held up its own end, a restart sends back each that has a checkpoint, though none was killed."""
-    ann = lab.client("ann", "20ms")
-    ann.plain(": >log; ls"), os.mkfifo(go := lab.scratch / "go")
-    job = ann.start(f"{PYTHON} {script_file(lab, WRITER)} {go} & {last}")
+def restart_under_unsaved_write(lab, ann, go, before_write=lambda: None):
     with open(go, "w", buffering=1) as line:
-        if last == "exit":
-            job.process.wait()
+        before_write()
         eventually(lambda: has_no_batches(ann))
         ann.link("--cut"), line.write("\n")
         eventually(lambda: not has_no_batches(ann)), time.sleep(0.5)
     ann.daemon("kill"), lab.server(1, "kill")  # or the lab's link would still deliver the batch
     ann.link("--heal"), lab.server(1, "start"), ann.daemon("start")
+
+
+@pytest.mark.known_bug("down10", controls=("control",))
+@pytest.mark.parametrize("last", ["exit", "wait"], ids=["outlives_its_command", "control"])
+def test_a_restart_of_the_daemon_does_not_roll_back_a_background_process(lab, last):
+    """P5: a restart sends back each process that has held up its own end, so that it does so again, though none was killed."""
+    ann = lab.client("ann", "20ms")
+    ann.plain(": >log; ls"), os.mkfifo(go := lab.scratch / "go")
+    job = ann.start(f"{PYTHON} {script_file(lab, WRITER)} {go} & {last}")
+    restart_under_unsaved_write(lab, ann, go, lambda: last == "exit" and job.process.wait())
+    assert job.read_line() == "calm\n"
+
+
+def test_a_restart_of_the_daemon_does_not_roll_back_a_process_for_anothers_exit_hold(lab):
+    """P5. An earlier process of the job was too large to take checkpoints for its writes, and so held up its own end."""
+    ann = lab.client("ann", "20ms")
+    ann.run(": >log; ls")  # the next job then knows that the servers have room
+    os.mkfifo(go := lab.scratch / "go")
+    job = ann.start(f"{PYTHON} -c '{LARGE}'; {PYTHON} {script_file(lab, WRITER)} {go}; true")
+    restart_under_unsaved_write(lab, ann, go)
     assert job.read_line() == "calm\n"
