@@ -118,6 +118,7 @@ three entries below are the place to start.
 | [reservations](reservations.md) | How does a batch wait in the sequencer, and what does a writer pay for warning others' jobs? |
 | [facts-that-keep-changing](facts-that-keep-changing.md) | How does a build keep its speed while colleagues save its headers? |
 | [read-leases](read-leases.md) | Leases or guesses for reads, and what do leases cost writers, builds and servers? |
+| [succession](succession.md) | Why did a restart of the daemon roll back bystanders, and what does the job now tell the sequencer? |
 | [times](times.md) | How is an edit that is saved late kept newer than what was built meanwhile? |
 | [seen-times-never-move](seen-times-never-move.md) | May a late rename move a time that somebody has seen? |
 | [overdrafts](overdrafts.md) | How is a write that has returned saved beyond a quota, within a bound? |

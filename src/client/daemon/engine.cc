@@ -116,7 +116,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
 
 // A fresh answer is a read that no guess will tell the sequencer of, and it may come from another
 // server. So the sequencer is told at the same time, and the program waits for both replies.
-void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
+void Engine::want(Want want, DemandFetcher::Done done, StreamId job, StreamId first_stream) {
   using Reader = DemandFetcher::Reader;
   using Extent = DemandFetcher::Extent;
   const Reader reader = job == StreamId{} ? Reader::daemon : Reader::job;
@@ -160,7 +160,7 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
   if (Inode inode; want.kind == Want::Kind::inode && cache_.view().find_inode(want.ino, inode) &&
                    inode.is_folder())
     read.name = PastRead::kStatus;
-  fetcher_.fetch({ReportReads{{read}, job}},
+  fetcher_.fetch({ReportReads{{read}, job, first_stream}},
                  [one_done](Fetcher::Outcome& outcome) { one_done(outcome.error); });
   demand_fetcher_.want(std::move(want), one_done, Extent::front, reader);
 }

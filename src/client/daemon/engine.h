@@ -39,8 +39,8 @@ class Engine {
   // A job's batch adds to its `usage`. The mount's has none.
   void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done,
               LeaseReader writer = LeaseReader::mount);
-  // Gets what a waiting program wants into the cache.
-  void want(Want want, DemandFetcher::Done done, StreamId job = {});
+  // Gets what a waiting program wants into the cache. The last two are as in ReportReads.
+  void want(Want want, DemandFetcher::Done done, StreamId job = {}, StreamId first_stream = {});
   // See Client::refresh.
   void refresh(FetchInodes inodes, std::function<void(Result<Refreshed>)> done);
   // Numbers for inodes and streams. `count` is far below kLeaseInos. Fewer come if they are short.

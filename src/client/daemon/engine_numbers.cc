@@ -28,7 +28,8 @@ void Engine::serve_takers() {
     const Taker taker = std::move(takers_.front());
     takers_.pop_front();
     lease.count -= count;
-    taker.done(InoRange{std::exchange(lease.first, lease.first + count), count});
+    const uint64_t first = std::exchange(lease.first, lease.first + count);
+    taker.done(InoRange{first, count, router_.signature_of_lease(first)});
   }
   if (leasing_ || (!leases_.empty() && leases_.back().count > size / 2)) return;
   leasing_ = true;

@@ -41,11 +41,18 @@ bool vet(JobReport& report) {
   return true;
 }
 
+bool vet(const std::vector<PastRead>& reads) {
+  const auto fits = [](const PastRead& read) { return read.name.size() <= kMaxName; };
+  return reads.size() <= kMaxReadsPerReport && std::ranges::all_of(reads, fits);
+}
+
 bool vet(const Batch& batch) {
   const bool has_daemons_parts = !batch.guards.empty() || !batch.leases.empty() || batch.crossing ||
-                                 !batch.leased_reads.empty() || !batch.doubted_groups.empty() ||
-                                 !batch.seen.empty();
-  if (has_daemons_parts || batch.after >= batch.id) return false;
+                                 !batch.doubted_groups.empty() || !batch.seen.empty();
+  if (has_daemons_parts || batch.after >= batch.id || !vet(batch.leased_reads)) return false;
+  if (batch.succession ? batch.succession->former_leases.size() > kMaxLeasesPerBatch
+                       : !batch.leased_reads.empty())
+    return false;
   size_t count = 0, bytes = batch.steps.size() + batch.known_versions.size() * sizeof(KnownVersion);
   StepReader reader(batch.steps);
   while (const Step* step = reader.next()) {
@@ -65,10 +72,7 @@ bool vet(Want& want) {
 }
 
 bool vet(const AskServers& ask) {
-  if (const auto* report = std::get_if<ReportReads>(&ask.question)) {
-    const auto fits = [](const PastRead& read) { return read.name.size() <= kMaxName; };
-    return report->reads.size() <= kMaxReadsPerReport && std::ranges::all_of(report->reads, fits);
-  }
+  if (const auto* report = std::get_if<ReportReads>(&ask.question)) return vet(report->reads);
   const auto* tree = std::get_if<FetchTree>(&ask.question);
   return tree ? !tree->folders.empty() && tree->folders.size() <= kTransferFoldersAtOnce
               : std::holds_alternative<ListQuotas>(ask.question) ||

@@ -266,9 +266,10 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .cluster = link.cluster(),
                           .has_gone_back = engine_.has_gone_back(),
                           .private_tmp = private_tmp_,
-                          .shares_java_counters = shares_java_counters_});
+                          .shares_java_counters = shares_java_counters_,
+                          .session = link.session_id()});
     share_undo();
-    send(*job, InoRange{numbers->first + 1, numbers->count - 1});
+    send(*job, InoRange{numbers->first + 1, numbers->count - 1, numbers->lease_signature});
     const auto pass_on = [this, job](const ToJob& warning) { send(*job, warning); };
     if (job->socket) engine_.warnings().begin(*job->stream, job->hello, pass_on);
     if (!engine_.router().trouble().empty() || !job->guards.empty()) handle(job, AskLink{});
@@ -431,7 +432,7 @@ void JobServer::handle(const JobPtr& job, Want want) {
           if (error == EIO) return send(*job, JobRefused{engine_.explain(error).message});
           send(*job, Supplied{want.id, error});
         },
-        job->stream.value_or(StreamId{}));
+        job->stream.value_or(StreamId{}), job->hello.first_stream);
   };
   writes == unsaved_writes_.end() ? ask() : writes->second.back().next.push_back(std::move(ask));
 }
@@ -497,7 +498,8 @@ void JobServer::handle(const JobPtr& job, OpenFiles files) {
               engine.closed_files().note_saved(file, now.content_version);
             engine.closed_files().remove_writer(file);
           },
-          *job->stream);  // another's read would make its unsaved writes late
+          *job->stream,
+          job->hello.first_stream);  // another's read would make its unsaved writes late
     }
   }
   if (job->stream) closes.note_survey(*job->stream, files);

@@ -5,18 +5,10 @@
 
 #include "base/log.h"
 #include "client/daemon/leases_volume.h"
+#include "wire/local/lease_history.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
-namespace {
-
-constexpr size_t kMostNamedReads = 2000;  // in a batch; further ones stand for their whole folder
-
-bool takes_a_name_away(const Mutation& mutation) {
-  return mutation.verb == Verb::remove || mutation.verb == Verb::rename;
-}
-
-}  // namespace
 
 Time boot_time() {
   timespec now;
@@ -137,12 +129,12 @@ Time Leases::stamp_of(Ino ino) const {
   const LeaseUses::Use& use = uses_->uses[slot];
   const Time stamp = std::max(use.read.last({}), use.passed.last({}));
   // An earlier one is of the slot's former inode.
-  return table_.entries[slot].ino == ino && stamp > emptied_at_ ? stamp : 0;
+  return table_.entries[slot].ino == ino && stamp > emptied_at() ? stamp : 0;
 }
 
-// Readers find no lease meanwhile, and ask the servers. The stamps stay in their slots, so every
-// inode counts as read until now.
+// Readers find no lease meanwhile, and ask the servers.
 void Leases::refill_table() {
+  uses_->emptied_at = boot_time() + kLeaseTermNanoseconds;  // in case the daemon is killed here
   for (LeaseTable::Entry& entry : table_.entries) {
     for (std::atomic<Version>& version : entry.versions)
       version.store(0, std::memory_order_release);
@@ -150,7 +142,7 @@ void Leases::refill_table() {
   }
   table_.withdrawals++;
   slots_taken_ = 0;
-  emptied_at_ = boot_time() + kMillisecond;  // stamps are rounded up
+  uses_->emptied_at = boot_time() + kMillisecond;  // stamps are rounded up
   for (const auto& [id, volume] : volumes_) volume->holder.publish_all();
 }
 
@@ -183,7 +175,7 @@ Leases::Withheld Leases::withhold(Batch& batch, LeaseReader writer) {
     if (mutation && !withheld.contains(volume_of(*mutation)))
       withheld[volume_of(*mutation)] = volume(volume_of(*mutation)).holder.withhold(batch.steps);
   }
-  if (withheld.empty() || (slots_taken_ == 0 && emptied_at_ == 0)) return withheld;
+  if (withheld.empty() || (slots_taken_ == 0 && emptied_at() == 0)) return withheld;
   give_back_moved_folders(batch);
   add_reads(batch, writer);
   return withheld;
@@ -210,46 +202,13 @@ void Leases::give_back_moved_folders(const Batch& batch) {
 }
 
 void Leases::add_reads(Batch& batch, LeaseReader writer) const {
+  const Timing& timing = link_of_(VolumeId::root).timing();
+  const LeaseHistory history{table_, *uses_, index_.view(),
+                             wall_time().count() + timing.clock_offset() - boot_time()};
   // The mount serves many programs, so its own reads count too.
   const LeaseReader except = writer == LeaseReader::mount ? LeaseReader{} : writer;
-  const Timing& timing = link_of_(VolumeId::root).timing();
-  const Time to_share_time = wall_time().count() + timing.clock_offset() - boot_time();
-  std::optional<Time> since;
-  absl::flat_hash_set<Ino> told;
-  const auto add = [&](Ino ino, std::string_view name, bool even_passes) {
-    Time last = emptied_at_;
-    if (const uint32_t slot = table_.slot_of(ino); table_.entries[slot].ino == ino) {
-      const LeaseUses::Use& use = uses_->uses[slot];
-      last = std::max({last, use.read.last(except), even_passes ? use.passed.last(except) : 0});
-    }
-    if (ino == Ino::none || last == 0 || last + to_share_time < *since) return;
-    if (batch.leased_reads.size() >= kMostNamedReads) name = {};
-    if (name.empty() && !told.insert(ino).second) return;
-    batch.leased_reads.push_back({ino, std::string(name), last + to_share_time});
-  };
-  absl::flat_hash_set<Ino> changed_folders;
-  const auto add_status = [&](Ino folder) {
-    if (folder == Ino::none || !changed_folders.insert(folder).second) return;
-    const uint32_t slot = table_.slot_of(folder);
-    const Time last =
-        std::max(emptied_at_,
-                 table_.entries[slot].ino == folder ? uses_->uses[slot].status.last(except) : 0);
-    if (last != 0 && last + to_share_time >= *since)
-      batch.leased_reads.push_back({folder, std::string(PastRead::kStatus), last + to_share_time});
-  };
-  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
-    const auto* mutation = std::get_if<Mutation>(step);
-    if (!mutation || mutation->verb == Verb::lock) continue;
-    // A batch may be dated somewhat before its first change.
-    if (!since) since = mutation->time - kSecond - 2 * timing.round_trip();
-    if (mutation->verb != Verb::create) add(mutation->ino, {}, true);
-    add(mutation->folder, mutation->name, takes_a_name_away(*mutation));
-    add(mutation->to_folder, mutation->to_name, true);
-    add_status(mutation->folder);
-    add_status(mutation->to_folder);
-    if (!takes_a_name_away(*mutation)) continue;
-    add(index_.view().find_name(mutation->folder, mutation->name).value_or(Ino::none), {}, true);
-  }
+  std::ranges::move(history.reads_of_changes(batch.steps, except, timing.round_trip()),
+                    std::back_inserter(batch.leased_reads));
 }
 
 }  // namespace ahead::client

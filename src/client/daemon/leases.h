@@ -97,8 +97,9 @@ class Leases {
   Volume& volume(VolumeId id);
   void publish(const InodeVersions& versions);
   void withdraw(Ino ino);
-  // When the inode was last read under its lease, or 0 if that was before `emptied_at_`.
+  // When the inode was last read under its lease, or 0 if that was before emptied_at().
   Time stamp_of(Ino ino) const;
+  Time emptied_at() const { return uses_->emptied_at; }
   void refill_table();
   void fill_cache(const FolderVersions& versions);
   void add_reads(Batch& batch, LeaseReader writer) const;
@@ -134,7 +135,6 @@ class Leases {
   char* shared_ = nullptr;
   LeaseUses* uses_ = nullptr;
   uint32_t slots_taken_ = 0;
-  Time emptied_at_ = 0;  // the table, so that earlier uses are no longer known
   uint16_t last_reader_ = static_cast<uint16_t>(LeaseReader::mount);
   std::map<VolumeId, std::unique_ptr<Volume>> volumes_;
 
@@ -143,7 +143,7 @@ class Leases {
   Time last_verdict_ = 0;                      // on a change
   absl::flat_hash_map<Ino, Time> asked_at_;    // lately
   absl::flat_hash_map<Ino, uint32_t> misses_;  // how often a program has lately waited for each
-  absl::flat_hash_map<Ino, Time> used_before_;  // each folder's last use before `emptied_at_`
+  absl::flat_hash_map<Ino, Time> used_before_;  // each folder's last use before emptied_at()
   Walk walk_;
   absl::flat_hash_map<Ino, Scan> scans_;
   Time marked_at_ = 0;

@@ -63,9 +63,9 @@ class Leases::Volume final : LeaseHolder::Driver {
   void publish(const InodeVersions& versions) override { all_.publish(versions); }
   void withdraw(Ino ino) override { all_.withdraw(ino); }
   void extend(Time until) override { all_.table_.until[static_cast<uint32_t>(id_)] = until; }
-  Time last_use(Ino ino) const override { return std::max(all_.stamp_of(ino), all_.emptied_at_); }
+  Time last_use(Ino ino) const override { return std::max(all_.stamp_of(ino), all_.emptied_at()); }
   Time last_listing(Ino ino) const override {
-    return std::max(all_.uses_->uses[all_.table_.slot_of(ino)].read.last({}), all_.emptied_at_);
+    return std::max(all_.uses_->uses[all_.table_.slot_of(ino)].read.last({}), all_.emptied_at());
   }
   void leased(const FolderVersions& versions) override { all_.fill_cache(versions); }
 

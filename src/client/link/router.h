@@ -53,6 +53,10 @@ class Router {
   std::set<VolumeId> volumes_locked_by(StreamId stream) const {
     return batches_.volumes_locked_by(stream);
   }
+  // The number must be of a lease that this router has asked for.
+  uint64_t signature_of_lease(uint64_t number) const {
+    return lease_signatures_.at(number - number % kLeaseInos);
+  }
   void keep_open(const std::vector<Ino>& inos);
   void stop(const Error& why);
 

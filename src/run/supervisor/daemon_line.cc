@@ -14,6 +14,10 @@ namespace {
 constexpr char kLocksGone[] =
     "the client daemon has stopped, and the job's locks have gone with it";
 
+// The sequencer counts a dead daemon's read leases from its last request, which may have been held
+// up. To forget that daemon too early can only cost a rollback, and to keep it costs its memory.
+constexpr Time kKeepFormerDaemon = 30 * kSecond;
+
 // Returns whether there were any.
 bool end_lock_holders(GrantedLocks& lost, const std::string& why) {
   std::string names;
@@ -49,11 +53,29 @@ void DaemonLine::send(ToDaemon message) {
     if (batch->after <= last_passed_before_) batch->after = 0;
     if (batch->assumed_groups && job().journal.confirmed < groups_doubted_through_)
       batch->assumed_groups->generation = kUnknownGroups;
+    if (client_.hello.first_stream != StreamId{}) add_succession(*batch);
     unanswered_.push_back({shared});
   }
   if (auto* mark = std::get_if<Mark>(shared.get())) mark->stream = client_.welcome.stream;
   // If the daemon has gone, reading from it says so.
   if (!is_down_) sender_.post([this, shared] { std::ignore = client_.socket.send(*shared); });
+}
+
+void DaemonLine::add_succession(Batch& batch) {
+  if (former_ && job().journal.confirmed >= resumed_at_ && read_clock() > keeps_former_until_)
+    former_.reset();
+  batch.succession = Succession{client_.hello.first_stream};
+  batch.leased_reads.clear();
+  if (former_) former_->describe(batch);
+}
+
+void DaemonLine::note_numbers(const ToJob& message) {
+  const auto* range = std::get_if<InoRange>(&message);
+  if (!range) return;
+  const uint64_t lease = range->first - range->first % kLeaseInos;
+  if (!number_leases_.empty() && number_leases_.back().first == lease) return;
+  if (number_leases_.size() == kMaxLeasesPerBatch) number_leases_.erase(number_leases_.begin());
+  number_leases_.push_back({lease, range->lease_signature});
 }
 
 void DaemonLine::note_verdict(const Verdict& verdict) {
@@ -78,6 +100,7 @@ void DaemonLine::note_verdict(const Verdict& verdict) {
 std::optional<ToJob> DaemonLine::receive() {
   Result<ToJob> message = client_.socket.receive();
   if (message) {
+    note_numbers(*message);
     if (const auto* verdict = std::get_if<Verdict>(&*message)) note_verdict(*verdict);
     if (const auto* link = std::get_if<LinkReport>(&*message)) is_under_lock_ = link->is_under_lock;
     return std::move(*message);
@@ -98,6 +121,7 @@ std::optional<ToJob> DaemonLine::receive() {
   }
   job().daemon.is_away = is_down_ = true;
   Parting parting{client_.mount, client_.hello, client_.welcome, !has_gone};
+  parting.number_leases = number_leases_;
   if (const JobLock lock;
       job().long_write.real_pid || job().last_piece.at > job().journal.confirmed)
     parting.long_write = job().last_piece.ino;
@@ -128,6 +152,8 @@ bool DaemonLine::has_found_successor() {
   client_ = std::move(joined->client);
   passed_ = std::move(joined->passed);
   news_ = std::move(joined->news);
+  if (joined->former) former_ = std::move(joined->former), number_leases_.clear();
+  for (const ToJob& message : news_) note_numbers(message);
   for (const Verdict& verdict : passed_) note_verdict(verdict);
   // The daemon that had only fenced the job's stream may have gone since.
   if (!is_same_daemon_) note_end_of_mount(false);
@@ -141,6 +167,7 @@ void DaemonLine::move_to_new_cache() {
   const Result<Fd> index = client_.socket.open_index();
   const Result<Fd> uses = client_.socket.open_lease_uses();
   if (!index || !uses || ::dup2(index->get(), kIndexFd) < 0 ||
+      ::dup2(uses->get(), kLeaseUsesFd) < 0 ||
       ::mmap(reinterpret_cast<void*>(kIndexAddress), settings.index_bytes, PROT_READ,
              MAP_SHARED | MAP_FIXED, kIndexFd, 0) == MAP_FAILED)
     abandon_job(system_error("cannot map the new client daemon's cache").message);
@@ -184,7 +211,9 @@ std::vector<ToJob> DaemonLine::resume(const std::function<void()>& before_sendin
   {
     const JobLock lock;
     move_job_over();
+    resumed_at_ = job().journal.tail();
   }
+  keeps_former_until_ = read_clock() + kKeepFormerDaemon;
   if (!is_same_daemon_) reopen_writer_file();
   last_passed_before_ = last_passed_;
   if (redo_log_) redo_log_->change_stream(client_.welcome.stream, last_saved_);

@@ -46,6 +46,8 @@ class DaemonLine {
     bool is_doomed = false;  // it follows from one that has failed
   };
 
+  void add_succession(Batch& batch);
+  void note_numbers(const ToJob& message);
   void note_verdict(const Verdict& verdict);
   void move_to_new_cache() REQUIRES_JOB_LOCK;
   void move_job_over() REQUIRES_JOB_LOCK;
@@ -67,6 +69,10 @@ class DaemonLine {
   uint64_t last_passed_ = 0, last_saved_ = 0;  // the second changed something
   uint64_t last_passed_before_ = 0;            // on an earlier stream
   Position groups_doubted_through_ = 0;
+  std::vector<SignedLease> number_leases_;  // the latest that this daemon has given numbers from
+  std::unique_ptr<FormerDaemon> former_;
+  Position resumed_at_ = 0;
+  Time keeps_former_until_ = 0;
 };
 
 }  // namespace ahead::run

@@ -161,6 +161,7 @@ Result<Rejoined> try_to_rejoin(const Parting& parting) {
   if (!socket) return Error{EAGAIN};
   JobHello hello = parting.hello;
   hello.former_stream = parting.welcome.stream;
+  if (hello.first_stream == StreamId{}) hello.first_stream = parting.welcome.stream;
   Rejoined joined{.client = {.mount = *mount, .socket = std::move(*socket), .hello = hello}};
   AHEAD_TRY(assign(joined.client.welcome, ask<JobWelcome>(joined, hello)));
   const JobWelcome &before = parting.welcome, &now = joined.client.welcome;
@@ -172,6 +173,8 @@ Result<Rejoined> try_to_rejoin(const Parting& parting) {
     return Error{EIO, "the client daemon has come back with another share, user or history"};
   if (!parting.is_fenced) AHEAD_TRY(settle_batches(parting, joined));
   AHEAD_TRY(correct_cache(joined, now.segments_folder != before.segments_folder));
+  if (!is_same_daemon)
+    joined.former = std::make_unique<FormerDaemon>(before, parting.number_leases);
   // The daemon may have been replaced once more.
   if (!joined.client.attach_supervisor()) return Error{EAGAIN};
   const std::optional<MountEntry> still = live_mount(parting.mount);

@@ -7,6 +7,7 @@
 
 #include <memory>
 
+#include "run/supervisor/former_daemon.h"
 #include "run/supervisor/start/client.h"
 
 namespace ahead::run {
@@ -19,12 +20,14 @@ struct Parting {
   bool is_fenced = false;  // The daemon has not gone, but has said that none of these was saved.
   std::vector<std::shared_ptr<const Batch>> unanswered;  // in order
   Ino long_write{};  // the file of one whose last piece may not have been saved
+  std::vector<SignedLease> number_leases;  // of the inode numbers that the daemon has given it
 };
 
 struct Rejoined {
   JobClient client;
-  std::vector<Verdict> passed;  // in order. The others have had no effect.
-  std::vector<ToJob> news;      // whatever else the daemon has said meanwhile
+  std::vector<Verdict> passed;           // in order. The others have had no effect.
+  std::vector<ToJob> news;               // whatever else the daemon has said meanwhile
+  std::unique_ptr<FormerDaemon> former;  // null if it is the same daemon
 };
 
 // Blocks for as long as there is no daemon. An error means that the job cannot go on.

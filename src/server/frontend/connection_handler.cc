@@ -116,6 +116,7 @@ size_t bytes_in_memory(const Batch& batch) {
                  bytes_in_memory(batch.doubted_groups) + bytes_in_memory(batch.seen);
   if (batch.stamps)
     bytes += bytes_in_memory(batch.stamps->folders) + bytes_in_memory(batch.stamps->numbers);
+  if (batch.succession) bytes += bytes_in_memory(batch.succession->former_leases);
   if (batch.crossing) bytes += bytes_in_memory(batch.crossing->guards);
   if (batch.crossing && batch.crossing->floor)
     bytes += bytes_in_memory(batch.crossing->floor->authors);

@@ -91,10 +91,10 @@ Time Backdating::last(Use use, Ino ino, std::string_view name, StreamId except) 
   return uses_->last_read(fact_of(static_cast<uint8_t>(use), ino, name), except);
 }
 
-DateCheck::DateCheck(Backdating& backdating, const Batch& batch, std::optional<Time> converted,
-                     std::optional<Time> converted_alive_at)
+DateCheck::DateCheck(Backdating& backdating, const Submitter& submitter, const Batch& batch,
+                     std::optional<Time> converted, std::optional<Time> converted_alive_at)
     : all_(backdating),
-      stream_(batch.stream),
+      submitter_(submitter),
       alive_at_(batch.alive_at),
       known_versions_(batch.known_versions),
       waits_for_turn_(batch.waits_for_turn) {
@@ -133,8 +133,10 @@ void DateCheck::note_change(const Mutation& mutation, Ino file) {
 }
 
 void DateCheck::commit(Time first_arrival) {
-  for (const ReadTimes::Fact change : arrivals_) all_.uses_->note(change, stream_, first_arrival);
-  for (const ReadTimes::Fact change : changes_) all_.uses_->note(change, stream_, all_.now_.time);
+  for (const ReadTimes::Fact change : arrivals_)
+    all_.uses_->note(change, submitter_.reader, first_arrival);
+  for (const ReadTimes::Fact change : changes_)
+    all_.uses_->note(change, submitter_.reader, all_.now_.time);
 }
 
 void DateCheck::judge(uint32_t step, Time last_touch) {
@@ -187,8 +189,8 @@ void DateCheck::note_attempt(const Mutation& mutation) {
 void DateCheck::note_emptiness_asked(Ino folder) { note(Use::name, folder); }
 
 Time DateCheck::last_touch_of_name(Ino folder, std::string_view name) const {
-  return std::max({all_.timestamps_.last_read(folder, name, stream_), last(Use::name, folder, name),
-                   last(Use::held, folder, name)});
+  return std::max({all_.timestamps_.last_read(folder, name, submitter_),
+                   last(Use::name, folder, name), last(Use::held, folder, name)});
 }
 
 Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
@@ -199,13 +201,13 @@ Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
   if (plan.sets_to_name) raise(last_touch_of_name(mutation.to_folder, mutation.to_name));
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
     if (touch.role == Touch::Role::created || touch.ino == newest_) continue;
-    raise(all_.timestamps_.last_read(touch.ino, {}, stream_));
+    raise(all_.timestamps_.last_read(touch.ino, {}, submitter_));
     raise(last(Use::held, touch.ino));
     raise(last(touch.role == Touch::Role::folder ? Use::name : Use::change, touch.ino));
     if (touch.role == Touch::Role::folder) raise(last(Use::new_mode, touch.ino));
     raise(last(Use::status, touch.ino));
     if (touch.role == Touch::Role::folder)
-      raise(all_.timestamps_.last_read(touch.ino, PastRead::kStatus, stream_));
+      raise(all_.timestamps_.last_read(touch.ino, PastRead::kStatus, submitter_));
     if (touch.changes_access || touch.parent != Ino::none) raise(last(Use::access, touch.ino));
   }
   return latest;

@@ -83,8 +83,8 @@ class Backdating {
 class DateCheck {
  public:
   // The last two stand in for dates that are by another volume's clock.
-  DateCheck(Backdating& backdating, const Batch& batch, std::optional<Time> converted = {},
-            std::optional<Time> converted_alive_at = {});
+  DateCheck(Backdating& backdating, const Submitter& submitter, const Batch& batch,
+            std::optional<Time> converted = {}, std::optional<Time> converted_alive_at = {});
   DateCheck(const DateCheck&) = delete;
   ~DateCheck();
 
@@ -120,16 +120,18 @@ class DateCheck {
   Time last_change_under(const Mutation& mutation, Ino file) const;
   Time last_read_of_a_tree_above(const Plan& plan, StateCache& state);
   Time last_touch_of_name(Ino folder, std::string_view name) const;
-  void note(Use use, Ino ino, std::string_view name = {}) { all_.note(use, ino, name, stream_); }
+  void note(Use use, Ino ino, std::string_view name = {}) {
+    all_.note(use, ino, name, submitter_.reader);
+  }
   Time last(Use use, Ino ino, std::string_view name = {}) const {
-    return all_.last(use, ino, name, stream_);
+    return all_.last(use, ino, name, submitter_.reader);
   }
   void note_if_made(Use use, Ino ino, std::string_view name = {});
   void note_change(const Mutation& mutation, Ino file);
   void judge(uint32_t step, Time last_touch);
 
   Backdating& all_;
-  const StreamId stream_;
+  const Submitter& submitter_;
   std::optional<Date> alive_at_;
   const std::span<const KnownVersion> known_versions_;
   const bool waits_for_turn_;

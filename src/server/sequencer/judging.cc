@@ -17,9 +17,10 @@ struct Sequencer::Trial {
         batch(sent),
         judgement(answer),
         attempt(call),
-        stamper(all.timestamps_, caller, batch.stream,
-                all.warnings_.foretold_time({batch.stream, &caller})),
-        date_check(all.backdating_, batch, attempt.admission.date, attempt.admission.alive_at),
+        submitter(state, caller, batch),
+        stamper(all.timestamps_, submitter, all.warnings_.foretold_time({batch.stream, &caller})),
+        date_check(all.backdating_, submitter, batch, attempt.admission.date,
+                   attempt.admission.alive_at),
         stamps({state, all.stamped_reads_, all.folder_counter_, stamper, date_check,
                 all.backdating_, all.reservations_},
                caller, batch),
@@ -50,6 +51,7 @@ struct Sequencer::Trial {
   const Batch& batch;
   Judgement& judgement;
   Attempt& attempt;
+  const Submitter submitter;
   BatchStamper stamper;
   DateCheck date_check;
   StampCheck stamps;
@@ -220,7 +222,7 @@ void Sequencer::give_verdict(Trial& trial) {
   if (batch.hold > 0 && backdating_.now() && transaction.foreign_guesses() == 0) {
     const std::vector<Guess> guesses = transaction.guesses_checked();
     judgement.verdict.held = trial.stamps.hold(transaction.facts_relied_on(guesses), batch.hold);
-    backdating_.note_hold(batch.stream, guesses, judgement.verdict.held);
+    backdating_.note_hold(trial.submitter.reader, guesses, judgement.verdict.held);
   }
   add_alone(counters_.batches_passed, 1);
   add_alone(counters_.guesses_confirmed, transaction.guesses());

@@ -82,11 +82,11 @@ uint64_t past_lost_leases(uint64_t leases, uint64_t random) {
   return leases + least + random % (2 * least + 1);
 }
 
-bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid) {
-  if (const LeaseRow* const own = state.find(lease_key(number))) return own->uid == uid;
+std::optional<uint32_t> user_of_number(StateCache& state, uint64_t number) {
+  if (const LeaseRow* const own = state.find(lease_key(number))) return own->uid;
   constexpr uint64_t kExtentInos = kLeasesPerExtent * kLeaseInos;
   const LeaseRow* const first = state.find(lease_key(number / kExtentInos * kExtentInos));
-  return first && first->is_extent && first->uid == uid;
+  return first && first->is_extent ? std::optional(first->uid) : std::nullopt;
 }
 
 void note_collected(StateCache& state, Ino ino) {

@@ -47,7 +47,11 @@ class NumberLeases {
 // leaps leave some.
 uint64_t past_lost_leases(uint64_t leases, uint64_t random);
 
-bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid);
+// Nothing if this volume knows of no lease with that number.
+std::optional<uint32_t> user_of_number(StateCache& state, uint64_t number);
+inline bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid) {
+  return user_of_number(state, number) == uid;
+}
 
 // Clients' caches and the snapshots know an inode by its number alone, so a new file with an old
 // number would be taken for the old file. The first makes a tentative change.

@@ -454,14 +454,15 @@ void ReadLeases::stop_waiting_for(Ino ino) {
   AHEAD_CHECK(found->second.unanswered == 0);
 }
 
-Clock::time_point ReadLeases::last_use(Ino ino, const Caller* except, StreamId stream,
-                                       bool with_passes) const {
+Clock::time_point ReadLeases::last_use(Ino ino, const Submitter& writer, bool with_passes) const {
   if (folders_.empty() && forgotten_use_ == Moment{}) return {};
   const InodeRow* const row = state_.find(ino);
-  if (!row || is_private_to(state_, *row, stream)) return {};
+  if (!row || writer.is_sole_reader(state_, *row)) return {};
   Moment last = forgotten_use_;
+  const Party own = party_of(writer.caller), former{own.first, writer.former_session};
   const auto note = [&](const LatestByParty& used) {
-    last = std::max(last, except ? used.except(party_of(*except)) : used.latest());
+    const bool is_formers = former.second != SessionId{} && used.latest_party() == former;
+    last = std::max(last, used.except(is_formers ? former : own));
   };
   if (row->inode.is_folder()) {
     if (const auto found = folders_.find(ino); found != folders_.end()) {

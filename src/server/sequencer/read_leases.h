@@ -31,6 +31,7 @@
 #include "server/sequencer/counters.h"
 #include "server/sequencer/reservations.h"
 #include "server/sequencer/shared_room.h"
+#include "server/sequencer/submitter.h"
 
 namespace ahead::server {
 
@@ -98,10 +99,9 @@ class ReadLeases {
   // Likewise, once the copy of a folder above the volume has been given a new mode or owner.
   void hold_log_for_wall(Ino folder);
 
-  // Until when anybody but that caller's session may have used a lease, now ended, on the inode.
+  // Until when any session but the writer's own may have used a lease, now ended, on the inode.
   // Of a folder, its attributes and the names that it has count only `with_passes`.
-  Clock::time_point last_use(Ino ino, const Caller* except, StreamId stream,
-                             bool with_passes) const;
+  Clock::time_point last_use(Ino ino, const Submitter& writer, bool with_passes) const;
 
  private:
   using Moment = Clock::time_point;
@@ -112,6 +112,7 @@ class ReadLeases {
    public:
     void note(const Party& party, Moment time);
     Moment except(const Party& party) const { return party == party_ ? others_ : latest_; }
+    const Party& latest_party() const { return party_; }
     Moment latest() const { return latest_; }
 
    private:

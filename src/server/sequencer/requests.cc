@@ -162,15 +162,15 @@ Reply Sequencer::note_reads(const Caller& caller, uint64_t id, const ReportReads
   Reach reach = reach_of(caller, state_);
   Reply reply{.id = id};
   for (const PastRead& read : report.reads)
-    note_read(caller, reach, read, report.reader,
+    note_read(caller, reach, read, {report.reader, report.first_stream},
               read.time == ReportReads::kNow ? &reply.facts : nullptr);
   state_.keep();
   return reply;
 }
 
 // A read that is noted can cost its file's next writer a rollback, so it must have been possible.
-void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& read, StreamId reader,
-                          Facts* facts) {
+void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& read,
+                          Reporter reporter, Facts* facts) {
   const auto& [ino, name, time] = read;
   const InodeRow* const row = state_.find_within_budget(ino);
   if (!row || !(caller.backs_up || reach.reaches(*row))) return;
@@ -182,19 +182,19 @@ void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& re
     return state_.depend_on(last_written());
   }
   if (name == PastRead::kStatus && facts) {
-    backdating_.note_stat_of_folder(ino, reader);
+    backdating_.note_stat_of_folder(ino, reporter.reader());
     return tell_of(state_, caller, {Aspect::attributes, ino}, *facts);
   }
   if (!name.empty() && !may(caller.user, X_OK, *row)) return;
-  timestamps_.note_reported_read(*row, name, time, reader);
+  timestamps_.note_reported_read(*row, name, time, reporter);
   if (!facts) return;
   tell_of(state_, caller, {name.empty() ? Aspect::content : Aspect::name, ino, name}, *facts);
   const NameRow* const found =
       name.empty() || name.size() > kMaxName ? nullptr : state_.find(name_key(ino, name));
   const InodeRow* const child = found ? state_.find(found->ino) : nullptr;
   if (!child) return;
-  child->inode.is_folder() ? backdating_.note_stat_of_folder(child->inode.ino, reader)
-                           : timestamps_.note_reported_read(*child, {}, time, reader);
+  child->inode.is_folder() ? backdating_.note_stat_of_folder(child->inode.ino, reporter.reader())
+                           : timestamps_.note_reported_read(*child, {}, time, reporter);
 }
 
 Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& test) {

@@ -252,6 +252,7 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
   };
   if (!number_leases_.adopt(batch.leases, caller.user.uid, caller.session))
     return refuse(kLeasedTwice, true);
+  if (batch.succession) take_over(caller.user.uid, batch.stream, *batch.succession);
   if (!is_leased_to(state_, static_cast<uint64_t>(batch.stream), caller.user.uid)) {
     return refuse("that stream is not this user's");
   }
@@ -304,6 +305,16 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
   latest.judged = {batch.attempt(), batch.id};
   if (judgement.verdict.outcome != Outcome::skipped) change_turns_.leave(batch.stream);
   return judgement;
+}
+
+void Sequencer::take_over(uint32_t uid, StreamId stream, const Succession& succession) {
+  // In the earlier daemon's name, since its last batches may yet arrive and show the same leases.
+  if (succession.former_session != SessionId{})
+    std::ignore = number_leases_.adopt(succession.former_leases, uid, succession.former_session);
+  if (const auto floor = timestamps_.floor_of(uid, succession.former_stream)) {
+    timestamps_.adopt_floor(uid, stream, *floor);
+    timestamps_.forget_floor(uid, succession.former_stream);
+  }
 }
 
 Status Sequencer::try_when_admitted(Caller& caller, const Batch& batch, Judgement& judgement,

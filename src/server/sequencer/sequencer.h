@@ -234,6 +234,8 @@ class Sequencer {
   void log_term();
   ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
   ToClient judge(Caller& caller, const Batch& batch, Attempt& attempt);
+  // The stream inherits the numbers and the floor of its job's former one.
+  void take_over(uint32_t uid, StreamId stream, const Succession& succession);
   Status try_when_admitted(Caller& caller, const Batch& batch, Judgement& judgement,
                            Attempt& attempt);
   void answer_request(const std::shared_ptr<Caller>& caller, const Request& request,
@@ -248,7 +250,7 @@ class Sequencer {
   Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
   Reply keep_roll(const Caller& caller, uint64_t id, const TellHostRoll& told);
   Reply note_losses(const Caller& caller, uint64_t id, Losses losses);
-  void note_read(const Caller& caller, Reach& reach, const PastRead& read, StreamId reader,
+  void note_read(const Caller& caller, Reach& reach, const PastRead& read, Reporter reporter,
                  Facts* facts);
   // Returns the entry that the answer waits for.
   Position answer(Caller& caller, Respond respond, ToClient&& message);

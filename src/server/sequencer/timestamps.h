@@ -17,6 +17,8 @@
 // that: an inode is *private* to the job that changed it, until another stream's read clears the
 // mark. That read is not answered before the cleared mark is saved.
 //
+// A job that has outlasted its daemon counts as one stream here: see submitter.h.
+//
 // Invariants:
 //  - No mutation has a time earlier than another stream's read of the state before it.
 //  - Whatever follows from a restamped mutation, and was stamped before that was saved, is
@@ -46,6 +48,13 @@
 
 namespace ahead::server {
 
+// The job that has made a read, as in ReportReads. Both are 0 for any other program.
+struct Reporter {
+  StreamId reader() const { return first_stream != StreamId{} ? first_stream : stream; }
+
+  StreamId stream{}, first_stream{};
+};
+
 class Timestamps {
  public:
   // With `inherits`, an earlier sequencer may have answered reads.
@@ -69,12 +78,13 @@ class Timestamps {
   // A read that was answered without a guess, at `time_of_day`. An empty name stands for the inode.
   // The caller keeps the state cache's changes.
   void note_reported_read(const InodeRow& row, std::string_view name, Time time_of_day,
-                          StreamId reader);
-  // When, by the steady clock, a stream other than `except` may last have read the fact in this
+                          Reporter reporter);
+  // When, by the steady clock, anybody but the `writer` may last have read the fact in this
   // term. It errs only towards later times. A read lease counts once it has ended, as it must
   // before its facts can change, and not against its own session, which tells of its own reads.
   // `with_passes` is as in ReadLeases::last_use().
-  Time last_read(Ino ino, std::string_view name, StreamId except, bool with_passes = true) const;
+  Time last_read(Ino ino, std::string_view name, const Submitter& writer,
+                 bool with_passes = true) const;
   // Whether the inode is marked as a job's own, and that job may still change it.
   bool is_private(const InodeRow& row) const {
     return row.private_to != StreamId{} && sessions_.is_live(row.private_to);
@@ -115,7 +125,6 @@ class Timestamps {
   const Sessions& sessions_;
   const ReadLeases& leases_;
   StampedReads& stamped_;
-  const Caller* writer_ = nullptr;  // of the batch that is being judged
   const bool inherits_;
   // Names have a table of their own, since a search path can try millions that are absent. Each is
   // also noted in `reads_`, as a read of some name in its folder.
@@ -132,11 +141,11 @@ class Timestamps {
 class BatchStamper {
  public:
   // A late mutation gets the `foretold` time instead of the present one, unless that is late too.
-  BatchStamper(Timestamps& timestamps, const Caller& caller, StreamId stream,
-               std::optional<Time> foretold);
+  BatchStamper(Timestamps& timestamps, const Submitter& submitter, std::optional<Time> foretold);
   BatchStamper(const BatchStamper&) = delete;
   ~BatchStamper();
 
+  StreamId reader() const { return submitter_.reader; }
   // Whether the inode is private to the batch's stream.
   bool is_own(const InodeRow& row) const;
   // The guess has held. `row` is its subject, or for a name its folder.
@@ -160,6 +169,7 @@ class BatchStamper {
   // taken to be by that clock.
   bool was_read_since(Time time, Ino ino, std::string_view name = {},
                       bool with_passes = true) const;
+  bool is_anothers(const InodeRow& row) const;
   bool was_read_by_predecessor_since(Time time, Ino ino) const;
   bool stays_private(const InodeRow& row, const Touch& touch, const Mutation& mutation) const;
   bool is_ahead(Time time) const;
@@ -177,6 +187,7 @@ class BatchStamper {
   };
 
   Timestamps& all_;
+  const Submitter& submitter_;
   const uint32_t uid_;
   const StreamId stream_;
   const std::optional<Time> foretold_;

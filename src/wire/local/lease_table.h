@@ -146,6 +146,11 @@ struct LeaseUses {
   };
 
   std::atomic<Time> last_use;  // roughly; the daemon renews its leases for a while after that
+  // When the LeaseTable was last emptied. The stamps stay in their slots, so every inode counts as
+  // read until then.
+  std::atomic<Time> emptied_at;
+  // The daemon has gone, and a job is about to tell the sequencer of the last of these uses.
+  std::atomic<bool> is_closed;
   alignas(64) Use uses[kLeaseSlots];
 };
 
@@ -166,6 +171,7 @@ class LeaseView {
     if (guess.aspect == Aspect::attributes) uses.uses[slot].status.note(reader, now);
     if (now - uses.last_use.load(std::memory_order_relaxed) > kSecond / 10) uses.last_use = now;
     // The daemon withdraws an entry before it looks at the stamps, so one of us sees the other.
+    if (uses.is_closed) return false;  // likewise
     const LeaseTable::Entry& entry = table_.entries[slot];
     if (guess.aspect != Aspect::name) return entry.has(guess.aspect, guess.value);
     return covers(guess, now, slot);

@@ -105,6 +105,21 @@ struct KnownVersion {
   AHEAD_FIELDS(step, ino, version)
 };
 
+// A job that outlasts its daemon goes on with a new stream, of another session. This keeps the
+// sequencer from taking the job's own past for a colleague's: see server/sequencer/timestamps.h.
+struct Succession {
+  StreamId first_stream{};  // under which all the job's reads are noted
+  // The rest is given only while changes that were made under the last daemon may be unsaved.
+  StreamId former_stream{};
+  SessionId former_session{};
+  std::vector<SignedLease> former_leases;  // from which that daemon numbered the job's inodes
+  // Nobody reads under that session's read leases any more, and Batch::leased_reads includes what
+  // others have read under them.
+  bool has_former_reads = false;
+
+  AHEAD_FIELDS(first_stream, former_stream, former_session, former_leases, has_former_reads)
+};
+
 struct Batch {
   static constexpr uint32_t kEveryGroup = UINT32_MAX;
 
@@ -153,11 +168,12 @@ struct Batch {
   // if it finds these versions. In rising order.
   std::vector<KnownVersion> known_versions;
   std::optional<FolderStamps> stamps;  // a server may ignore them
+  std::optional<Succession> succession;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
   AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold, expires,
                      assumed_groups, doubted_groups, seen, alive_at, has_returned, waits_for_turn,
-                     known_versions, stamps)
+                     known_versions, stamps, succession)
 };
 
 inline Batch without_steps(const Batch& batch) {
@@ -170,7 +186,8 @@ inline Batch without_steps(const Batch& batch) {
           batch.assumed_groups, batch.doubted_groups,
           batch.seen,           batch.alive_at,
           batch.has_returned,   batch.waits_for_turn,
-          batch.known_versions, batch.stamps};
+          batch.known_versions, batch.stamps,
+          batch.succession};
 }
 
 // A step that the server would not accept.

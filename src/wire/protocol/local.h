@@ -41,17 +41,20 @@ struct JobHello {
   bool is_patient = false;  // it waits for the servers beyond the client's `patience`
   // Its batches may be answered as skipped, because the first needs a volume that is down.
   bool takes_batches_back = false;
+  StreamId first_stream{};  // as in the Succession of its batches
 
   AHEAD_FIELDS(version, folder, command)
-  AHEAD_ADDED_FIELDS(former_stream, is_patient, takes_batches_back)
+  AHEAD_ADDED_FIELDS(former_stream, is_patient, takes_batches_back, first_stream)
 };
 
 // Inode numbers for the job alone. One follows the welcome, and one answers each MoreInos.
 struct InoRange {
   uint64_t first = 0;
   uint64_t count = 0;
+  uint64_t lease_signature = 0;  // for Succession::former_leases
 
   AHEAD_FIELDS(first, count)
+  AHEAD_ADDED_FIELDS(lease_signature)
 };
 
 struct MoreInos {
@@ -82,11 +85,12 @@ struct JobWelcome {
   ClusterId cluster{};
   bool has_gone_back = false;  // some volume has lost changes that an earlier daemon had seen
   bool private_tmp = false, shares_java_counters = false;  // from the client's configuration
+  SessionId session{};                                     // the daemon's
 
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
                plain_programs, user_namespace, clock, lease_reader, boot_time)
   AHEAD_ADDED_FIELDS(groups_generation, unused_1, unused_2, exit_ticket, cluster, has_gone_back,
-                     has_no_holds, private_tmp, shares_java_counters)
+                     has_no_holds, private_tmp, shares_java_counters, session)
 };
 
 // The job has a guarded $TMPDIR at this place: see wire/local/temp_folder.h. If it leaves it so,

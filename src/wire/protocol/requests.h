@@ -258,10 +258,11 @@ struct ReportReads {
   static constexpr std::string_view kWholeTree = "/";
 
   std::vector<PastRead> reads;
-  StreamId reader{};  // a job's, whose own changes these do not make late
+  StreamId reader{};        // a job's, whose own changes these do not make late
+  StreamId first_stream{};  // of that job, if it has had another: see Succession
 
   AHEAD_FIELDS(reads)
-  AHEAD_ADDED_FIELDS(reader)
+  AHEAD_ADDED_FIELDS(reader, first_stream)
 };
 
 // Answered with Reply::certificate_renewal, or EALREADY: see wire/trust/renewal.h.

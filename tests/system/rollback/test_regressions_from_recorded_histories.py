@@ -110,7 +110,6 @@ def test_a_job_reads_a_local_log_as_it_is_though_a_sibling_and_an_outsider_appen
     assert job.finish().output == f"{log.read_bytes()}\n"
 
 
-@pytest.mark.known_bug("rejoin1", race=True, controls=["the same daemon"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("actions", [["resume"], ["kill", "start"]], ids=["the same daemon", "a new daemon"])
 def test_a_jobs_own_read_does_not_make_its_edit_late(lab, actions):

@@ -23,11 +23,10 @@ def test_any_number_of_jobs_start_in_a_healthy_volume_while_group_1_is_down(lab,
     assert loop.finish(timeout=500).output == "1100\n"
 
 
-@pytest.mark.known_bug("down5", controls=("control",))
 @pytest.mark.lab(leases=False)  # so that the daemon has no other reason to send that volume a batch
 @pytest.mark.parametrize("place", ["volume", "folder"], ids=["later_volume", "control"])
 def test_a_restart_of_the_daemon_rolls_back_no_job_that_makes_its_first_file_in_a_volume(lab, place):
-    """P5: the next daemon lacks the signature of the old lease, so a volume that has not seen it refuses the number."""
+    """P5: the next daemon lacks the signature of the old lease, so the job must bring it to a volume that has not seen it."""
     lab.volume("create", "volume")
     ann = lab.client("ann", "20ms")
     ann.plain("mkdir folder; ls -lR"), ann.daemon("stop"), ann.daemon("start")

@@ -106,6 +106,62 @@ TEST_F(TimestampsTest, WhatFollowsALateEditStaysNewerUntilTheStreamHasCaughtUp) 
   EXPECT_TRUE(passes(ann, {at(5, append(other, "x")), attributes(other, 1)}));
 }
 
+// Ann's job outlasts its daemon, and goes on with a new stream.
+struct SuccessionTest : TimestampsTest {
+  void rejoin(bool has_former_reads) {
+    succession = {.first_stream = ann.stream,
+                  .former_stream = ann.stream,
+                  .has_former_reads = has_former_reads};
+    ann.stream = StreamId{++ann.next};
+  }
+  bool passes_as_successor(User& user, const std::vector<Step>& steps) {
+    Batch sent = batch(user, steps);
+    sent.succession = succession;
+    return ask<Judgement>(user, sent).verdict.outcome == Outcome::passed;
+  }
+
+  Succession succession;
+};
+
+TEST_F(SuccessionTest, AJobsOwnReadsMakeNoEditLate) {
+  set_time(2);
+  EXPECT_TRUE(passes(ann, {attributes(source)}));
+  rejoin(false);
+  ask<Reply>(
+      ann, Request{2, ReportReads{
+                          {{source, "", ReportReads::kNow}}, ann.stream, succession.first_stream}});
+  EXPECT_TRUE(passes_as_successor(ann, {attributes(source)}));
+  EXPECT_TRUE(passes_as_successor(ann, {at(1, append(source, "x")), attributes(source, 1)}));
+}
+
+TEST_F(SuccessionTest, WhatFollowsALateEditOfTheFormerStreamStaysNewer) {
+  bob_builds(2);
+  set_time(4);
+  EXPECT_TRUE(passes(ann, {at(1, append(source, "x"))}));
+  rejoin(false);
+  EXPECT_TRUE(passes_as_successor(ann, {at(1.5, create(Ino::root, "other", other))}));
+  EXPECT_GT(mtime(other), mtime(source));
+}
+
+TEST_F(SuccessionTest, AFormerMarkOutlastsAFailoverOnlyIfTheLeasedReadsAreKnown) {
+  set_time(1);
+  EXPECT_TRUE(passes(ann, {by_a_job(1, create(Ino::root, "log", log))}));
+  fail_over(4);
+  rejoin(false);
+  const std::vector<Step> edit{by_a_job(2, append(log, "x")), attributes(log, 1)};
+  EXPECT_FALSE(passes_as_successor(ann, edit));
+  succession.has_former_reads = true;
+  EXPECT_TRUE(passes_as_successor(ann, edit));
+}
+
+TEST_F(SuccessionTest, NobodySucceedsAnotherUsersStream) {
+  bob_builds(2);
+  set_time(4);
+  succession = {.first_stream = bob.stream, .former_stream = bob.stream, .has_former_reads = true};
+  EXPECT_TRUE(passes_as_successor(ann, {at(1, append(source, "x"))}));
+  EXPECT_GT(mtime(source), mtime(object));
+}
+
 TEST_F(TimestampsTest, ALateRenameTakesTheWritesBeforeItAlong) {
   bob_builds(2);
   set_time(4);

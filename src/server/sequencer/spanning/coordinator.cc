@@ -147,6 +147,7 @@ void Coordinator::split(const Caller& caller, const Batch& batch, Time time_of_d
     std::ranges::sort(guards);
     guards.erase(std::ranges::unique(guards).begin(), guards.end());
     part.batch.stream = batch.stream;
+    if (batch.succession) part.batch.succession = Succession{batch.succession->first_stream};
     part.batch.id = batch.id;
     part.batch.steps = std::move(gathered.writer).finish();
     // A hostile client's long list is not copied for each volume.

@@ -60,7 +60,8 @@ StampCheck::~StampCheck() {
   for (size_t i = 0; i < folders_.size(); i++) {
     Folder& folder = folders_[i];
     if (folder.is_void && (held_for_ == 0 || folder.reads.empty())) continue;
-    parts_.reads.add(stamps_->folders[i].folder, stream_, std::move(folder.reads), held_for_);
+    parts_.reads.add(stamps_->folders[i].folder, parts_.stamper.reader(), std::move(folder.reads),
+                     held_for_);
     // Some of those files may have left it.
     if (folder.is_void) parts_.reads.flush(stamps_->folders[i].folder);
   }
@@ -121,7 +122,8 @@ void StampCheck::void_stamp_of(Ino folder) {
   if (place == places_.end()) return;
   Folder& voided = folders_[place->second];
   voided.holds = StampHolds::not_at_all;
-  if (!std::exchange(voided.is_void, true)) parts_.reads.add(folder, stream_, voided.reads);
+  if (!std::exchange(voided.is_void, true))
+    parts_.reads.add(folder, parts_.stamper.reader(), voided.reads);
 }
 
 Time StampCheck::hold(std::vector<FactKey> others, Time wanted) {
@@ -135,7 +137,7 @@ Time StampCheck::hold(std::vector<FactKey> others, Time wanted) {
     if (folders_[i].has_been_searched) searches.push_back({Aspect::access, folder});
   }
   held_for_ = parts_.reservations.hold(user_.uid, stream_, others, stamped, wanted);
-  parts_.backdating.note_hold(stream_, searches, held_for_);
+  parts_.backdating.note_hold(parts_.stamper.reader(), searches, held_for_);
   for (const auto& [folder, file] : moved_) parts_.reservations.bring_out(folder, file);
   return held_for_;
 }
