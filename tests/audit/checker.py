@@ -134,10 +134,6 @@ class Case:
         """What passed its checks just before the sequencer fell is garbage, not a leak."""
         return any(fault["target"] == "servers" for fault in _overlapping(self.faults, start, end))
 
-    def _outlasted_its_daemon(self, job):
-        return any(fault["kind"].startswith("kill_daemon") and fault["target"] == job["client"]
-                   and fault["start"] < job["ended"] and job["started"] < fault["end"] for fault in self.faults)
-
     def _bystanders(self):
         for name, job in enumerate(self.jobs):
             self.counts.update(_work_of(job))
@@ -148,8 +144,6 @@ class Case:
                 yield "twice" if len(set(notes)) < len(notes) else "bystander", f"the notes of job {name} are {notes}"
             if job["mode"] == "chaos":
                 self.counts["bystanders that noticed chaos"] += undone
-            elif undone and self._outlasted_its_daemon(job):  # a known issue, which test_regressions_from_recorded_histories.py shows
-                self.counts["bystanders undone by a new daemon"] += 1
             elif undone:
                 yield "bystander", f"job {name} rolled back a process that depended on no wrong guess: {job.get('rollbacks')}"
             else:
