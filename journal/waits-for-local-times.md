@@ -44,6 +44,20 @@ One run each in `ahead shell` over 60 ms after an edit, on four cores of a machi
 | A look after a change, or a sibling's look | 5.1, 5.0 | 6.1, 6.8 | 10.0 | 0.3 |
 | Checkpoints | 3,315 | 1,733 | 1,637 | 1,489 |
 
+## A wait that asked for no boundary
+
+A change to the share [waits for the held writes before it](kernel-stamps-local-files.md). Unlike other waits, that did not ask for their batch to be closed, and so sat out the timer first: 20 to 30 ms, and up to 150 in a long build.
+A boundary for each such wait would cost every running compiler a checkpoint. So it now asks only while no other batch is on its way, which is once in a round trip at most.
+
+The old and the new programs ran in turn over 60 ms, twice from an empty cache and twice after an edit, at a load of 80.
+
+| Seconds | Local | Before | After |
+|---|---|---|---|
+| Python writes 60 files on the share, and a line of a local log after each. The floor is 3.6 | 0.04 | 5.77, 5.08, 5.94, 5.70 | 4.25, 3.99, 4.18, 4.04 |
+| `make -j8 >log` of 60 files, with the log on local disk | 1.6 to 2.2 | 3.50, 3.13, 3.05, 2.87 | 2.44, 2.77, 3.08, 2.39 |
+| Its waits, summed | | 10.3, 8.6, 7.8, 7.0 | 6.0, 5.6, 6.3, 5.8 |
+| Its checkpoints | | 459 to 488 | 479 to 524 |
+
 ## What is left
 
 Four waits for each compilation, in both. Two are true: one as the command first touches local disk after `make`'s guesses, and one after its object has been written.

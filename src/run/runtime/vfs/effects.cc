@@ -108,10 +108,14 @@ long take_turn_after(Position output) {
   return 0;
 }
 
+// Under `make >log` each command waits here, and a boundary for each would cost all the others a
+// checkpoint. So the write's batch is hurried only once the link has nothing else to do.
 long await_kernels_stamps() {
-  return actor().antecedents.stamp > job().journal.released
-             ? need_progress("the time of a local file with held changes", job().journal.progress)
-             : 0;
+  constexpr const char* kReason = "the time of a local file with held changes";
+  Journal& journal = job().journal;
+  if (actor().antecedents.stamp <= journal.released) return 0;
+  return journal.last_boundary() <= journal.released ? need_progress(kReason)
+                                                     : need_progress(kReason, journal.progress);
 }
 
 long admit_change(const Mutation& mutation, const Plan& plan) {
