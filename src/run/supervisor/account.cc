@@ -116,10 +116,10 @@ std::string advice(const Account& account) {
   if (std::max(account.barriers < kLeastTurns ? 0 : lost, waited) <
       (account.end - account.start) / 10)
     return {};
-  std::string text = account.barriers == 0 ? ""
-                                           : concat("ahead: the share waited ", account.barriers,
-                                                    " times for local effects, a round trip each, ",
-                                                    spelled(lost), " in all\n");
+  std::string text;
+  if (account.barriers != 0)
+    text = concat("ahead: the share waited ", format_count(account.barriers, "time"),
+                  " for local effects, a round trip each, ", spelled(lost), " in all\n");
   std::map<std::string, uint64_t> tools;
   uint64_t in_tmp = 0;
   for (const auto& [folder, count] : account.changed_folders) {
@@ -181,7 +181,10 @@ std::string explanation(const Account& account) {
   text += cost_of_checkpoints(account);
   std::multimap<Time, std::string, std::greater<>> longest;
   for (const auto& [reason, wait] : account.waits) longest.emplace(wait.total, reason);
+  // A wait far below one round trip was not for the servers, and would only bury the others.
+  const Time least = std::min(kSecond / 100, account.round_trip / 10);
   for (const auto& [time, reason] : longest) {
+    if (time < least) break;
     text += concat("ahead: together they waited ", spelled(time), " for ", reason, "\n");
     const Account::Wait& wait = account.waits.at(reason);
     const std::string place = wait.file.empty() ? "" : " at " + in_quotes(wait.file);

@@ -36,7 +36,8 @@ constexpr Remedy kRemedies[] = {
      "the job saves everything before it starts a plain program or hands it a file"},
     {{"other processes of the job", "between spawns", "reserving local room", "a new local file"},
      "this is the job's own bookkeeping, and no round trip"},
-    {{"the client daemon"}, "`ahead status` tells what is wrong"},
+    {{"the client daemon"},
+     "each request to it takes a moment; if this is long, `ahead status` says why"},
 };
 
 std::string_view text_of(CloneObstacle obstacle) {
@@ -103,10 +104,12 @@ std::string_view remedy_for_place(std::string_view reason, const Waits::Reason& 
   const auto has = [&](std::string_view word) { return reason.find(word) != reason.npos; };
   // The call is on the share, and what it waits for came before it.
   if (has("local effects") || has("output before")) {
-    return job().copied.batches_in_step > job().journal.turns() / 2
-               ? kRelayOutput
-               : "the job alternates between the share and local disk or sockets; any folders that "
-                 "it could keep to itself are named below";
+    if (job().copied.batches_in_step > job().journal.turns() / 2) return kRelayOutput;
+    if (job().copied.last_relayed != 0)
+      return "overwriting or removing a file waits even for relayed output, unless that goes to a "
+             "terminal: remove old results first; any local folders at fault are named below";
+    return "the job alternates between the share and local disk or sockets; any folders that it "
+           "could keep to itself are named below";
   }
   if (subject.place == Place::local_file) {
     return std::string_view(subject.file).starts_with("/tmp/")

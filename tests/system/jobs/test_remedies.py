@@ -46,6 +46,20 @@ def test_output_between_changes(lab):
     assert "local effects before a change" not in explained(office, script, "--relay-output").stats["waits"]
 
 
+def test_overwriting_between_lines_of_relayed_output(lab):
+    office, script = lab.client("office"), "for n in $(seq 20); do echo $n; echo $n >result$n; done"
+    office.run(script, "--relay-output")
+    assert "remove old results first" in remedy(explained(office, script, "--relay-output"), "local effects before a change")
+    assert "local effects before a change" not in explained(office, f"rm result*; {script}", "--relay-output").stats["waits"]
+
+
+def test_waits_far_below_a_round_trip_are_left_out(lab):
+    job = lab.client("office", "200ms").run("echo text >file; cat file", "--explain")
+    assert job.stats["waits"]
+    for reason, seconds in job.stats["waits"].items():
+        assert (f" for {reason}\n" in job.errors) == (seconds >= 0.01), job.errors
+
+
 def test_turns_for_files_in_tmp(lab):
     office, script = lab.client("office", "60ms"), "for n in $(seq 20); do echo $n >{}/file; mkdir $$-$n; done"
     (lab.scratch / "file").touch()
