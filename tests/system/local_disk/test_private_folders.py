@@ -53,3 +53,9 @@ def test_explain_suggests_the_line_to_add(lab, cache):
 @pytest.mark.parametrize("folder, complaint", [("/", "holds the share"), (".", "on the share"), ("/etc/passwd", "not a folder")])
 def test_a_folder_that_cannot_be_private_is_refused(lab, folder, complaint):
     assert complaint in lab.client("office").run("true", "--private", folder, status=125).errors
+
+
+def test_a_configured_folder_stops_no_job_of_a_user_whose_home_is_on_the_share(lab):
+    office = lab.client("office", settings=['private_folders = ["~/cache"]'])
+    assert office.run("echo ran", env={"HOME": str(office.mount)}).output == "ran\n"
+    assert "see private_folders" in office.run("true", env={"HOME": "/etc/passwd"}, status=125).errors

@@ -25,17 +25,18 @@ Result<std::string> prepare_folder(std::string path, const MountEntry& mount) {
   const auto refusal = [&](const std::string& why) {
     return Error{EINVAL, path + " cannot be private: " + why};
   };
+  const Error on_the_share{EREMOTE, refusal("it is on the share").message};
   std::error_code error;
   const std::string real =
       std::filesystem::weakly_canonical(std::filesystem::absolute(path, error), error);
   if (error) return refusal(error.message());
-  if (is_within(real, mount.point)) return refusal("it is on the share");
+  if (is_within(real, mount.point)) return on_the_share;
   if (real == "/" || is_within(mount.point, real)) return refusal("it holds the share");
   std::filesystem::create_directories(real, error);
   struct stat status;
   if (::stat(real.c_str(), &status) < 0) return refusal(error.message());
   if (!S_ISDIR(status.st_mode)) return refusal("it is not a folder");
-  if (status.st_dev == mount.device) return refusal("it is on the share");
+  if (status.st_dev == mount.device) return on_the_share;
   if (::access(real.c_str(), R_OK | W_OK | X_OK) < 0) return refusal(std::strerror(errno));
   return real.ends_with('/') ? real.substr(0, real.size() - 1) : real;
 }
@@ -49,6 +50,12 @@ Result<std::vector<std::string>> find_declared_folders(const JobOptions& options
   for (const auto* list : {&options.private_folders, &client.welcome.private_folders}) {
     for (const std::string& path : *list) {
       auto real = prepare_folder(path, client.mount);
+      if (!real && list == &client.welcome.private_folders) {
+        // On a shared host, "~/.cache/ccache" is on the share for some users, and needs no setting.
+        if (real.error().code == EREMOTE) continue;
+        return Error{EINVAL,
+                     real.error().message + " (see private_folders in the client's configuration)"};
+      }
       AHEAD_TRY(real);
       if ((bytes += real->size() + 1) >= kMaxPath) return Error{E2BIG, "too many private folders"};
       if (std::ranges::count(found, *real) == 0) found.push_back(std::move(*real));
