@@ -16,11 +16,6 @@ namespace ahead::inline base {
 
 namespace {
 
-std::string with_home(const std::string& path) {
-  const char* home = std::getenv("HOME");
-  return home && (path + "/").starts_with("~/") ? home + path.substr(1) : path;
-}
-
 // Each of these would pass for the name of a directory beside the file.
 const char* slip_in(const std::string& path) {
   if (path.empty()) return "must not be empty";
@@ -91,6 +86,11 @@ struct ConfigFile::State {
     return {};
   }
 };
+
+std::string with_home(const std::string& path) {
+  const char* home = std::getenv("HOME");
+  return home && (path + "/").starts_with("~/") ? home + path.substr(1) : path;
+}
 
 Result<ConfigFile> ConfigFile::open(const std::string& given) {
   const std::string path = with_home(given);

@@ -20,6 +20,9 @@
 
 namespace ahead::inline base {
 
+// Replaces a leading "~" with $HOME.
+std::string with_home(const std::string& path);
+
 class ConfigFile {
  public:
   static Result<ConfigFile> open(const std::string& given);

@@ -9,6 +9,7 @@
 #include <iostream>
 
 #include "base/clock.h"
+#include "base/config/config.h"
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/units.h"
@@ -212,7 +213,17 @@ void check_other_groups(Findings& findings, const client::ClientConfig& config) 
           mount->point + ", and restart the client.");
 }
 
-void check_daemon(Findings& findings, const client::ClientConfig& config) {
+// The daemon reads its configuration only at its start, which is when it makes its socket.
+void check_for_later_edits(Findings& findings, const std::string& file, const std::string& folder) {
+  std::error_code no_file, no_socket;
+  const auto edited = stdfs::last_write_time(file, no_file);
+  const auto started = stdfs::last_write_time(stdfs::path(folder) / kSocketName, no_socket);
+  if (no_file || no_socket || edited <= started) return;
+  findings.doubt("settings", file + " has changed since the daemon read it",
+                 "Run `systemctl --user restart ahead-client`.");
+}
+
+void check_daemon(Findings& findings, const client::ClientConfig& config, const std::string& file) {
   Result<DaemonSocket> daemon = DaemonSocket::connect(config.folder);
   if (!daemon) {
     return findings.doubt("client", "its daemon is not running",
@@ -223,6 +234,7 @@ void check_daemon(Findings& findings, const client::ClientConfig& config) {
                           "Run `systemctl --user restart ahead-client`.");
   }
   findings.fine("client", "its daemon is running, for " + config.mount);
+  check_for_later_edits(findings, file, config.folder);
   check_other_groups(findings, config);
 
   std::error_code error;
@@ -278,7 +290,7 @@ Status doctor(const Arguments& arguments) {
     check_servers(findings, tls, config->servers);
   }
   check_leases(findings, *config);
-  check_daemon(findings, *config);
+  check_daemon(findings, *config, with_home(arguments.text("--config")));
   return findings.verdict();
 }
 

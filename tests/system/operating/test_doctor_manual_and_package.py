@@ -33,6 +33,16 @@ def test_the_doctor_finds_each_fault_and_no_other(lab):
         assert f"client.toml:{len(sound.splitlines()) + 1}: {complaint}" in doctor(config, status=1)
 
 
+def test_the_doctor_sees_an_edit_that_the_daemon_has_not_read(lab):
+    client = lab.client("client")
+    config = client.folder / "client.toml"
+    assert "has changed" not in doctor(config)
+    config.write_text(config.read_text() + "private_tmp = true\n")
+    assert re.search("warning +settings .* has changed since the daemon read it", doctor(config))
+    client.daemon("stop"), client.daemon("start")
+    assert "has changed" not in doctor(config)
+
+
 @pytest.mark.lab(servers=3)
 def test_the_doctor_is_content_with_followers(lab):
     assert len(re.findall(r"^ok +server", doctor(lab.client("client").folder / "client.toml"), re.M)) == 3
