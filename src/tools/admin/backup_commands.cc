@@ -358,7 +358,8 @@ Status restore_backup(const Arguments& arguments) {
   const auto names = arguments.has("--path") ? restore_path(arguments, *backup)
                                              : restore(arguments, *backup, *revocations);
   AHEAD_TRY(names);
-  std::cout << "Restored " << *names << " files and folders.\n";
+  std::cout << "Restored " << *names
+            << (*names == 1 ? " file or folder.\n" : " files and folders.\n");
   AHEAD_TRY(backup->check_listings());
   if (arguments.has("--path") || arguments.has("--volume")) return {};
   const auto head = backup->newest().first_piece();
