@@ -139,6 +139,9 @@ long note_listing(int fd);
 // The steps of a look. The first tells whether the process has anything unconfirmed in its past.
 bool begin_look();
 bool has_open_check(Position undated);
+// For a process with undated steps, at the end of a call. False if that takes a check or a
+// checkpoint.
+bool put_looks_behind_barrier();
 long add_to_log(const Look& look, std::string_view path);
 // A file's ctime has the clock's coarse steps, so a change that comes within one leaves no trace.
 bool has_just_changed(const struct stat& status);

@@ -40,18 +40,20 @@ long open_check(bool is_by_descriptor) {
 // The process's next looks are anchored in a batch that is not sent until this step is real, and
 // the supervisor repeats them then. Unlike a check, that holds no later change back. kMustWait if
 // it takes a check after all.
+long try_to_order_looks_after(Position output) REQUIRES_JOB_LOCK {
+  Process& me = actor();
+  if (!order_batch_after_output(output)) return kMustWait;
+  if (!me.may_guess()) return need_checkpoint();
+  me.ordered_looks = {job().journal.append<Remark>(&me).at, output};
+  me.depend_through(me.ordered_looks.at);
+  job().journal.has_looks_after_output = true;
+  return 0;
+}
+
 long order_looks_after(Position output) {
   if (actor().ordered_looks.covers(output)) return 0;
   if (has_open_check(output)) return kMustWait;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Process& me = actor();
-    if (!order_batch_after_output(output)) return kMustWait;
-    if (!me.may_guess()) return need_checkpoint();
-    me.ordered_looks = {job().journal.append<Remark>(&me).at, output};
-    me.depend_through(me.ordered_looks.at);
-    job().journal.has_looks_after_output = true;
-    return 0;
-  });
+  return with_job_lock([&]() REQUIRES_JOB_LOCK { return try_to_order_looks_after(output); });
 }
 
 // The steps in a process's past that have no date, by how its looks are kept behind them.
@@ -313,6 +315,14 @@ bool begin_look() {
 
 bool has_open_check(Position undated) {
   return actor().last_check >= undated && actor().last_check > job().journal.last_boundary();
+}
+
+bool put_looks_behind_barrier() {
+  const auto [undated, output] = UndatedPast(actor(), false);
+  if (undated || !output) return false;
+  if (actor().ordered_looks.covers(output)) return true;
+  const JobLock lock;
+  return actor().may_guess() && try_to_order_looks_after(output) == 0;
 }
 
 long add_to_log(const Look& look, std::string_view path) {

@@ -33,29 +33,28 @@ void MappedLooks::note_use(Place place) {
 bool MappedLooks::log_loads() {
   if (!begin_look()) return true;
   Process& me = actor();
-  const Past past{me.anchor.at, std::max(me.last_undated(false), me.last_untold())};
-  if (past == covered_) return true;
-  const Anchor anchor = past.undated ? Anchor{&me, me.last_check} : me.anchor;
-  if (!past.undated && anchor.at <= job().journal.confirmed) return true;
+  const Position undated = std::max(me.last_undated(false), me.last_untold());
+  if (Past{me.anchor.at, undated} == covered_) return true;
+  // The call is over, so it is too late for a checkpoint, and hence for a new check.
+  const bool is_checked = undated && has_open_check(undated);
+  const bool follows_output = undated && !is_checked;
+  if (follows_output && !put_looks_behind_barrier()) return false;
+  const Anchor anchor = is_checked ? Anchor{&me, me.last_check} : me.anchor;
+  if (!undated && anchor.at <= job().journal.confirmed) return true;
   for (Place index = 0; index < count_; index++) {
     if (!is_used_[index]) continue;
-    // The call is over, so it is too late for a checkpoint, and hence for a new check.
-    if (past.undated && !has_open_check(past.undated)) return false;
-    File& file = files_[index];
-    const bool is_in_open_batch = !past.undated && !file.look.is_checked &&
-                                  file.look.anchor.at > job().journal.last_boundary();
-    if (is_in_open_batch ||
-        (file.look.anchor.at == anchor.at && file.look.is_checked == (past.undated != 0)))
-      continue;
-    Look look = file.look;
-    look.anchor = anchor;
-    look.is_checked = past.undated != 0;
-    if (add_to_log(look, file.path) < 0) return false;
-    // A check can be made as soon as its batch has been closed.
-    if (past.undated && !has_open_check(past.undated)) return false;
-    file.look = look;
+    Look look = files_[index].look;
+    const bool is_alike = look.is_checked == is_checked && look.follows_output == follows_output;
+    const bool is_in_open_batch = !is_checked && look.anchor.at > job().journal.last_boundary();
+    if (is_alike && (is_in_open_batch || look.anchor.at == anchor.at)) continue;
+    look.anchor = anchor, look.is_checked = is_checked, look.follows_output = follows_output;
+    if (add_to_log(look, files_[index].path) < 0) return false;
+    files_[index].look = look;
   }
-  covered_ = past;
+  // Either kind can be repeated as soon as its batch has been closed.
+  if (undated && !(is_checked ? has_open_check(undated) : me.ordered_looks.covers(undated)))
+    return false;
+  covered_ = {me.anchor.at, undated};
   return true;
 }
 
