@@ -58,4 +58,4 @@ The floor of a `read` is its one request. In a profile of both, a quarter of the
 Earlier runs of this code gave 85 to 158 for `stat`, at up to 1.8 times passthrough, and up to 300 for `open`.
 
 **The floor of `stat`** is its four LOOKUPs, each of which wakes two threads. They dominate the profile. Only names that the kernel keeps would remove them.
-We tried again to [poll `/dev/fuse`](mount-speed.md) for 60 µs before sleeping. It gave 90 µs against 151 in one pair of runs, and 98 against 85 in the next. It is left out.
+We tried again to [poll `/dev/fuse`](mount-speed.md) for 60 µs before sleeping. It gave 90 µs against 151 in one pair of runs, and 98 against 85 in the next. It was left out, [until a second reader no longer spoilt it](mount-speed.md#a-lone-caller).

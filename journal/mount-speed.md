@@ -89,6 +89,71 @@ for again after 30 ms; if that holds up a second writer, it waits its second.
 `./dev bench plain-mount`, three times three runs, alternating: 8.10, 8.20 and 8.33 times local before, and **5.38, 5.40
 and 5.36** after.
 
+## A lone caller
+
+**The problem.** A warm `stat` took 1.2 to 1.3 times as long as on libfuse's passthrough example, with the same five requests, and the bar is 0.7. The daemon's profile was flat, and it was idle half the time.
+Each request wakes a worker on one idle core, and its answer wakes the caller on another. With caller and daemon confined to one core a `stat` took 62 to 68 µs, and not 110.
+
+Polling had been tried three times, with no clear gain. But a second worker was then always waiting in the kernel, so the caller woke it all the same. One trial also yielded.
+
+Microseconds for a `stat` of four names, five turns of a second each, on four cores of a busy machine. Figures in one column are from the same minute.
+
+| | First trial | Second |
+|---|---|---|
+| As before | 108 to 119 | 102 to 113 |
+| One reader, and a thread that stands by | 74 to 111 | |
+| Polling, with the second reader left in the kernel | | 75 to 91 |
+| **Both** | 63 to 67 | 62 to 78 |
+| Passthrough | 83 to 89 | 45 to 88 |
+
+We had expected the single reader to be the gain, since passthrough with `-s` took 35 to 42 µs against 42 to 84. That held only while other work kept the cores busy.
+The daemon is now busy all the time, and not 55% of it, so its processor time for a call is the same.
+
+| Choice | Why |
+|---|---|
+| Only after 256 requests in a row from one thread | A request that blocks then holds up others for at most 1 ms, and such a run has taken 3 ms. A handler that calls its own mount ends the run, so it never pays that often |
+| The standby sleeps for 0.5 ms at a time | `sem_clockwait` needs glibc 2.30, and `sem_timedwait` goes by a clock that can be set back |
+| Polling for 0.1 ms, less and less often while it misses | The caller may be thinking, or waiting for this very core. 0.04 ms did as well here, but a quiet virtual machine wakes more slowly |
+| Before Linux 6.16, the turn to read is taken inside the throttle | Outside it, every request woke the next worker, and polling gave 88 to 106 against 70 to 118. Inside, it gives 43 to 72 against 61 to 129. We forced that path on a new kernel |
+
+`bench/main.py --servers 1 mount-calls`, once each, at a load of 55:
+
+| Microseconds, and over passthrough | 989d9ddd | Before this | After | Bar |
+|---|---|---|---|---|
+| `read` of 4 KiB | 19.5, 45 | 17.3, 39 | 13.1, 29 | 2 |
+| `stat` | 304, 4.6 | 108, 1.26 | 63, 0.74 | 0.7 |
+| `open`, `read` and `close` | 412, 2.8 | 195, 1.42 | 90, 0.77 | |
+
+Real tools gained less, on cores that other work kept busy, so that there was little waking to save. These are milliseconds for a tree of 5,800 files, in three alternating runs.
+
+| | Before | After |
+|---|---|---|
+| `find -size` | 420 to 437 | 369 to 395 |
+| `du` | 344 to 391 | 293 to 332 |
+| `grep -r` | 473 to 648 | 409 to 536 |
+| `ls -lR` | 337 to 476 | 340 to 420 |
+| `git status`, which has many threads | 147 to 168 | 165 to 187 |
+| `make -j4` of `cpp -MM` | 5,579 to 6,402 | 5,652 to 6,541 |
+
+**The floors.** A `read` is one request, of which [none can go](kept-attributes.md#why-the-loans-are-gone), and passthrough with its cache makes none. Of the daemon's time for a `stat`, 29% is now the `writev` that wakes the caller,
+20% polling and reading `/dev/fuse`, and 13% looking at the caller. Nothing else reaches 4%. What remains is to answer on the caller's own core, as FUSE over io_uring does from Linux 6.14 on. We have not tried it.
+
+## Round trips that are left
+
+We traced each call that waited, over 60 ms with leases. The mount never speculates, so a change costs a round trip, and so does the `close` or `fsync` of a written file.
+
+| Work | Round trips | Of those, the floor | The rest |
+|---|---|---|---|
+| `rm -r` of 50 files in two directories | 56 | 53, with its `fstatfs` | Three looks at a directory that had just been made, and so had no lease |
+| `git commit` of one file | 36 | 30 | Six looks at objects that it has just written |
+| vim, from opening a file to saving it | 18 | 13 | Three opens of `.` without `O_NONBLOCK`, each of which [reserves its lock](cannot-fix/known14.md). A `chmod` by path that first waits for the file's writes. One batch that was sent twice |
+
+git links each object to its name and removes the first. A verdict keeps a file leased only if it has one name and the batch gave it that, so the lease is lost. The client could remember the second name, in some 30 lines.
+We did not build that. No simulator makes hard links, and in a real repository the object's directory is seldom leased in time.
+
+**A create beside the servers** took 3.2 ms for its `open`, 0.6 for its `write` and 2.2 for its `close`, as medians of 300 on a busy machine. The bar is about 5 ms in all. The first and last are a commit each, and neither can go:
+a colleague must find the name once `open` has returned. The daemon used 1.5 ms, and a sixth of that went on reading the caller's table of mounts twice. It now reads it once, which we did not time by itself.
+
 ## The daemon's time for a GB written
 
 It was 6 to 8 s, and is now 4.2 to 4.4 on a busy machine, where the bar is 3. A profile of 512 MiB of random bytes is flat.
@@ -104,3 +169,6 @@ It was 6 to 8 s, and is now 4.2 to 4.4 on a busy machine, where the bar is 3. A 
 | 22% | Copies and their page faults: into the queue, the batch, its message, the frame and the cache's blocks |
 
 All but the last row come to about 3 s. So the bar needs a write to stay in one buffer from `/dev/fuse` to the socket. We only reserved room for the batch and its message, which gained nothing that we could measure.
+
+A later profile, with callers, found nothing larger to take. `bench/main.py mount-writes` gave 5.3 s at a load of 55. There are eight copies, of 1.5 to 4.5% each with their page faults, and zstd makes a ninth.
+They lie in the queue, the codec, the session, the framing, the content tree and the cache, which all pass bytes as strings of their own. We left them.
