@@ -146,7 +146,7 @@ We traced each call that waited, over 60 ms with leases. The mount never specula
 |---|---|---|---|
 | `rm -r` of 50 files in two directories | 56 | 53, with its `fstatfs` | Three looks at a directory that had just been made, and so had no lease |
 | `git commit` of one file | 36 | 30 | Six looks at objects that it has just written |
-| vim, from opening a file to saving it | 18 | 13 | Three opens of `.` without `O_NONBLOCK`, each of which [reserves its lock](cannot-fix/known14.md). A `chmod` by path that first waits for the file's writes. One batch that was sent twice |
+| vim, from opening a file to saving it | 18 | 13 | Three opens of `.` without `O_NONBLOCK`, each of which [reserves its lock](cannot-fix/known14.md). A `chmod` by path that first waits for the file's writes. One batch that was sent twice, which is [now fixed](bugs/a-chmod-overtook-the-writes-behind-it.md) |
 
 git links each object to its name and removes the first. A verdict keeps a file leased only if it has one name and the batch gave it that, so the lease is lost. The client could remember the second name, in some 30 lines.
 We did not build that. No simulator makes hard links, and in a real repository the object's directory is seldom leased in time.

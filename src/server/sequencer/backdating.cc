@@ -133,6 +133,9 @@ void DateCheck::note_change(const Mutation& mutation, Ino file) {
 }
 
 void DateCheck::commit(Time first_arrival) {
+  // ReadTimes rounds an earlier stream's time up by what is left of a microsecond. That would put a
+  // change after the date in its own verdict, so that it overtook its client's next batches.
+  first_arrival -= first_arrival % kMicrosecond;
   for (const ReadTimes::Fact change : arrivals_)
     all_.uses_->note(change, submitter_.reader, first_arrival);
   for (const ReadTimes::Fact change : changes_)

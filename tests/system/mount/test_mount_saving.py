@@ -7,6 +7,7 @@ import time
 
 import pytest
 from harness import PROGRAMS, PYTHON, Job, local
+from harness.rigs.leases import metric
 from harness.rigs.syncfs import client_on, on_either_kernel
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
@@ -17,6 +18,17 @@ def python(lab, source):
     path = lab.scratch / f"program{len(list(lab.scratch.glob('program*')))}.py"
     path.write_text("import ctypes, fcntl, mmap, os, signal, sys, threading, time\n" + textwrap.dedent(source))
     return f"exec {PYTHON} -u {path}"
+
+
+def test_writes_that_follow_a_chmod_are_not_sent_twice(lab):
+    """As vim treats its swap file. The chmod has another stream than the writes."""
+    lab.client("office", "60ms").plain(python(lab, """
+        file = os.open("swap", os.O_RDWR | os.O_CREAT)
+        for _ in range(5):
+            for page in range(3):
+                os.pwrite(file, os.urandom(4096), page * 4096)
+            os.fsync(file), os.fchmod(file, 0o644)"""))
+    assert metric(lab, "batches_failed_total") == 0
 
 
 @pytest.mark.parametrize("flag", ["O_SYNC", "O_DSYNC"])
