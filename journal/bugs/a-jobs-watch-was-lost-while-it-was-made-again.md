@@ -23,3 +23,6 @@ The new test also showed a delay of 10 s, once in 20 runs. The supervisor waits 
 
 The recorder's watcher ignored `IN_Q_OVERFLOW`, and so reported names that it had been told to look for. It now lists its folder once after each. An overflow is a finding unless the watcher is in a job
 whose daemon was restarted at least as often, and `IN_IGNORED` always is.
+
+The mended trial then found that a job's `inotify_add_watch` gave `ECONNABORTED` if the daemon was killed during it (seed 1506, with only the daemon's faults). That call had been left out of
+[the rule for a dead mount](../never-guess-a-dead-mount.md#the-rule), and now follows it. Its test is `test_a_job_that_is_adding_a_watch_outlasts_its_daemon`.

@@ -249,7 +249,9 @@ class Mover {
 struct Moves {
   Mounts dead;
   std::shared_ptr<Mount> live;
-  bool is_live_new = false;
+  // From the restart until the first move is over, so that a program which adds a watch again gets
+  // the number that it had.
+  std::shared_ptr<CallsHeld> held;
   std::atomic<int> under_way = 0;
   Worker worker{Worker::Start::later};
 };
@@ -264,17 +266,15 @@ Moves& moves() {
 void note_new_mount_for_watches(const JobClient& former, const JobClient& now) {
   moves().dead.push_back(std::make_shared<Mount>(former.mount.device, former.mount_root));
   moves().live = std::make_shared<Mount>(now.mount.device, now.mount_root);
-  moves().is_live_new = true;
+  moves().held = std::make_shared<CallsHeld>();
 }
 
 void move_dead_watches() {
   Moves& all = moves();
   std::erase_if(all.dead, [](const auto& mount) { return mount->has_no_watches.load(); });
-  if (all.dead.empty() || job().daemon.is_away || (all.under_way > 0 && !all.is_live_new)) return;
-  // So that a program which adds a watch again gets the number that it had.
-  auto held = std::exchange(all.is_live_new, false) ? std::make_shared<CallsHeld>() : nullptr;
+  if (all.dead.empty() || job().daemon.is_away || (all.under_way > 0 && !all.held)) return;
   all.under_way++;
-  auto task = [dead = all.dead, live = all.live, held = std::move(held)]() mutable {
+  auto task = [dead = all.dead, live = all.live, held = std::exchange(all.held, {})]() mutable {
     const bool is_done = Mover(dead, *live).move_all();
     for (const auto& mount : dead) mount->has_no_watches = is_done;
     held.reset();

@@ -173,6 +173,25 @@ def test_a_jobs_watches_outlast_rollbacks_while_they_are_made_again(lab):
     assert [job.read_line().strip() for _ in range(4)] == [OVERFLOW] * 4
 
 
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+def test_a_job_that_is_adding_a_watch_outlasts_its_daemon(lab, ending):
+    office = lab.client("office", "30ms", settings=["read_leases = false"])
+    office.plain("mkdir rtl")
+    job = office.start(python(lab, f"""
+        libc = ctypes.CDLL(None, use_errno=True)
+        events = libc.inotify_init()
+        print()
+        while libc.inotify_add_watch(events, b"rtl", {CREATE}) == 1:
+            if os.path.exists("{lab.scratch}/enough"):
+                sys.exit()
+        sys.exit(os.strerror(ctypes.get_errno()))"""))
+    job.read_line()
+    for _ in range(6):
+        office.daemon(ending), office.daemon("start"), office.plain("for _ in {1..5}; do stat rtl; done")
+    (lab.scratch / "enough").touch()
+    job.finish()
+
+
 def test_a_watcher_never_hears_of_a_guess(lab):
     stale = Stale(lab, f"""exec 3< <(timeout 40 inotifywait -m -e create --format %f . 2>&1); read -u 3; read -u 3; {PAUSE}
         touch made-of-$(cat header); mkdir next; read -u 3 first; read -u 3 second; echo $first $second; kill $!""")

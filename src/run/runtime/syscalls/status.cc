@@ -386,10 +386,11 @@ long sys_change_xattr(const SyscallArgs& call) {
   return pass(call, by_descriptor ? "f" : follows ? "p" : "l", "extended attributes");
 }
 
-bool would_watch_stay_silent(Path& probe) {
+// -EOPNOTSUPP if a watch on a real inode would stay silent.
+long probe_watches(Path& probe) {
   probe.assign(job().settings.mount.text());
   for (const char* part : {"/", kByInodeFolder, "/", kWatchProbe}) probe.append(part);
-  return sys(SYS_access, probe.c_str(), F_OK) == -EOPNOTSUPP;
+  return sys(SYS_access, probe.c_str(), F_OK);
 }
 
 // Programs that are refused one fall back to looking.
@@ -436,14 +437,21 @@ long sys_watch(const SyscallArgs& call) {
     set_path_by_inode(path, target.inode.ino);
   }
   AHEAD_PASS(wait_until_committed("inotify_add_watch"));
+  AHEAD_PASS(await_daemon());
   SyscallArgs on_mount = call;
   on_mount.arguments[is_inotify ? 1 : 4] = as_word(path.c_str());
-  const MayWaitOnMount waiting;
-  return call_between_moves([&] {
-    if (!would_watch_stay_silent(target.buffers[1])) return call_on_files(on_mount);
+  const auto add = [&] {
+    const MayWaitOnMount waiting;
+    const long probed = probe_watches(target.buffers[1]);
+    if (is_daemons_end(probed)) return probed;
+    if (probed != -EOPNOTSUPP) return call_on_files(on_mount);
     set_path_of_mirror(path, target.inode.ino);
     const long watch = is_inotify ? call_on_files(on_mount) : -EOPNOTSUPP;
     return watch == -EOPNOTSUPP ? refuse_watch() : watch;
+  };
+  // The folder may have been moved while the daemon was away.
+  return outlast_outage(target.inode.ino, [&, mount = present_mount()] {
+    return present_mount() == mount ? call_between_moves(add) : kRestart;
   });
 }
 
