@@ -375,8 +375,8 @@ void Engine::tell_of_names(const Facts& facts) const {
   }
 }
 
-void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done,
-                    LeaseReader writer) {
+void Engine::submit(Batch batch, std::shared_ptr<Usage> usage,
+                    std::function<void(Result<Verdict>)> done, LeaseReader writer) {
   follow_a_live_link();
   Leases::Withheld withheld = read_leases_.withhold(batch, writer);
   // A removed file lasts for a grace period, and half of one leaves room for a slow link.
@@ -386,13 +386,14 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
   // Only this daemon's cache can vouch for a stamp, so whatever a job has sent is replaced.
   batch.stamps = usage ? stamps_for(batch, CachedFolders(cache_.index())) : std::nullopt;
   const std::vector<Ino> written = closed_files_.note_batch(batch, usage != nullptr);
-  auto judged = [=, this, done = std::move(done), withheld = std::move(withheld),
-                 hashes = plan.deduplication.hashes, changed = std::move(plan.changed)](
-                    const Batch& batch, Result<Judgement> judgement) {
+  auto judged = [this, written, is_of_job = usage != nullptr, done = std::move(done),
+                 withheld = std::move(withheld), hashes = plan.deduplication.hashes,
+                 changed = std::move(plan.changed)](const Batch& batch,
+                                                    Result<Judgement> judgement) {
     origins_.judged(changed);
     if (judgement) {
       auto saved =
-          saved_changes(cache_.index(), judgement->facts, judgement->verdict.inodes, !usage);
+          saved_changes(cache_.index(), judgement->facts, judgement->verdict.inodes, !is_of_job);
       cache_filler_.take(batch, *hashes, *judgement);
       if (hear_of_changes_) hear_of_changes_(std::move(saved));
     }
@@ -403,13 +404,16 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
     note_receipts(batch, *judgement);
     warnings_.note_verdict(judgement->verdict);
     observe_clock(judgement->verdict.clock);
-    if (usage) tell_of_names(judgement->facts);
+    if (is_of_job) tell_of_names(judgement->facts);
     if (!judgement->facts.inodes.empty()) save_later();
     note_wrong(batch, judgement->verdict);
     done(std::move(judgement->verdict));
   };
-  note_uses(*router_.submit(std::move(batch), std::move(judged), std::move(plan.deduplication)),
-            usage);
+  auto sent = router_.submit(std::move(batch), std::move(judged), std::move(plan.deduplication));
+  // The connection has posted its write, which should not wait for a look-up of every guess.
+  asio::post(save_timer_.get_executor(), [this, sent = std::move(sent), usage = std::move(usage)] {
+    if (!stopped_) note_uses(*sent, usage.get());
+  });
 }
 
 // Processes read the cache without a word to the daemon, but their guesses tell what they used.

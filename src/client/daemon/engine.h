@@ -36,8 +36,8 @@ class Engine {
   // from a history that the servers no longer hold. Call it once.
   void await_checked_cache(std::function<void()> done);
 
-  // A job's batch adds to its `usage`. The mount's has none.
-  void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done,
+  // A job's batch adds to its `usage`, a moment later. The mount's has none.
+  void submit(Batch batch, std::shared_ptr<Usage> usage, std::function<void(Result<Verdict>)> done,
               LeaseReader writer = LeaseReader::mount);
   // Gets what a waiting program wants into the cache. The last two are as in ReportReads.
   void want(Want want, DemandFetcher::Done done, StreamId job = {}, StreamId first_stream = {});

@@ -175,7 +175,6 @@ void JobServer::finish(Job& job) {
   job.socket.reset();
   count_unread(job);
   set_charge(job.arriving_bytes, 0);
-  uses_ -= job.usage.size();
   keep_open(job, {});
   for (const auto& [file, write] : job.long_writes) kept_files_ -= write.is_kept;
   if (job.warmer) std::exchange(job.warmer, {})->stop();
@@ -185,9 +184,9 @@ void JobServer::finish(Job& job) {
   engine_.job_deadlines().remove(*job.stream);
   engine_.warnings().forget(*job.stream);
   if (job.status.misses > 0 || !history_.knows(job.hello)) {
-    history_.learn(job.hello, std::move(job.usage), engine_.cache().index());
+    history_.learn(job.hello, std::move(*job.usage), engine_.cache().index());
   }
-  job.usage = {};  // unanswered questions may keep the job for long
+  job.usage = std::make_shared<Usage>();  // unanswered questions may keep the job for long
 }
 
 void JobServer::share_undo() {
@@ -381,13 +380,14 @@ void JobServer::send_unsent(const JobPtr& job) {
 void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
   const std::vector<uint32_t> spoiled = spoil_what_is_out_of_order(*job, unsent);
   const MappedFiles::Changes changes = mapped_files_.note_sending(unsent.batch);
-  Usage unnoted;
-  const size_t uses_before = job->usage.size();
+  size_t uses = 0;
+  for (const JobPtr& one : jobs_) uses += one->usage->size();
+  auto usage = job->socket && uses < kMostUses ? job->usage : std::make_shared<Usage>();
   const std::map<Ino, bool> parts = note_sent_parts(*job, unsent.batch);
   std::vector<VacatedName> vacated = vacated_names(unsent.batch, engine_.cache().view());
   if (unsent.number != 0) job->guarded_batches.insert(unsent.number);
   engine_.submit(
-      std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
+      std::move(unsent.batch), std::move(usage),
       [this, job, parts, spoiled, changes, charged = unsent.charge, number = unsent.number,
        takes_lock = unsent.takes_lock, vacated = std::move(vacated)](Result<Verdict> verdict) {
         mapped_files_.note_verdict(changes,
@@ -411,7 +411,6 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
         send(*job, std::move(*verdict));
       },
       job->lease_reader);
-  uses_ += job->usage.size() - uses_before;
   pass_cancelled_batches(*job);
   refresh_space();
 }

@@ -115,7 +115,7 @@ class JobServer {
     std::optional<Space> space;  // that it has yet to hear of
     JobStatus status;
     Clock::time_point started = Clock::now();
-    Usage usage;
+    std::shared_ptr<Usage> usage = std::make_shared<Usage>();
     LeaseReader lease_reader{};
     std::shared_ptr<Warmer> warmer;
     bool greeted = false;
@@ -232,7 +232,6 @@ class JobServer {
   bool has_paused_ = false, are_all_barred_ = false;
   size_t recoveries_ = 0;  // of ended jobs' $TMPDIRs
   size_t open_files_ = 0, kept_files_ = 0;
-  size_t uses_ = 0;  // in all the jobs' Usages
   std::atomic<uint64_t> running_ = 0;
   std::optional<Space> space_;
   Clock::time_point next_space_;
