@@ -208,6 +208,7 @@ three entries below are the place to start.
 | [turns](turns.md) | What must the turns of a printing build cost, and what do they? |
 | [local-disk-cliffs](local-disk-cliffs.md) | Why did a JVM pay three round trips for each class, and what is left? |
 | [waits-for-local-times](waits-for-local-times.md) | Why did each compilation with ccache wait seven times, and which of those waits are forced? |
+| [logs-of-build-tools](logs-of-build-tools.md) | Why did Snakemake take a turn for each command, and get rolled back for `/tmp`? |
 | [guarded-tmpdir](guarded-tmpdir.md) | How can changes to the share overtake a compiler's temporary files, and no outsider tell? |
 | [own-local-changes](own-local-changes.md) | Why were builds rolled back with no colleague about? |
 | [what-a-running-process-shows](what-a-running-process-shows.md) | What can outsiders tell of a wrong guess, whatever the client does? |

@@ -51,7 +51,7 @@ We wrote them from tools that nobody had tried, and ran each once on local disk 
 | `tcsh` | 1.7 | 3.0 | No waits. With procmail's set-group-id `lockfile`, a plain program, in place of `flock`: 14.3 | |
 | `bats` | 1.3 | 3.8 | bash takes back a terminal that it never gave away | 1.5 and 2.4 |
 | `redis` | 1.1 | 10.8 | Three causes, below | 1.3 and 1.4 |
-| `snakemake` | 1.3 | 3.4 | 21 turns, and 9 rollbacks because others changed `/tmp` | Not cured |
+| `snakemake` | 1.3 | 3.4 | 21 turns, and 9 rollbacks because others changed `/tmp` | [Cured later](logs-of-build-tools.md) |
 | `pool` | 0.5 | 5.8 | 33 turns on Unix sockets | Not cured |
 | `fossil` | 0.6 | 45.7 | 1,329 turns: SQLite locks a file in the home directory between changes to the share | Not cured |
 

@@ -132,6 +132,17 @@ long send_shown_time_ahead(const Mutation& write) REQUIRES_JOB_LOCK {
   return need_nothing();
 }
 
+// As a build tool does that writes a line of its log between one command and the next. It forks for
+// each of those anyway. And without a checkpoint the write has no date, so the next command would
+// need a check for its first look at local disk, and then a turn for its first change.
+bool is_running_commands() REQUIRES_JOB_LOCK {
+  Process& me = actor();
+  for (const Process& child : me.children) {
+    if (child.born_at > job().journal.confirmed) return true;
+  }
+  return !me.former_children.empty();
+}
+
 bool is_own_long_write() REQUIRES_JOB_LOCK {
   return job().long_write.real_pid == program().real_pid &&
          job().long_write.thread == thread().number;
@@ -358,6 +369,8 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   const uint64_t start = appends ? 0 : offset.value_or(file.own.offset);
   AHEAD_PASS(await_verdict());
   std::optional<bool> would_fork;
+  // A write without a checkpoint has no date, so a process that may load would wait at its close.
+  bool needs_date = program().logs_loads;
   const auto attempt = [&]() REQUIRES_JOB_LOCK -> long {
     if (through) AHEAD_PASS(require_offset(*through));
     AHEAD_PASS(await_long_write(file.ino) ?: admit_change_of_pages(file.ino));
@@ -376,7 +389,8 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     // give that number to other rights.
     if (planned.touches[0].changes_access) AHEAD_PASS(make_plan(write, true, planned));
     AHEAD_PASS(send_shown_time_ahead(write) ?: admit_change(write, planned));
-    if (!would_fork && !actor().may_guess()) return kIsForkCheap;
+    if (!would_fork && !actor().may_guess())
+      return needs_date |= is_running_commands(), kIsForkCheap;
     AHEAD_PASS(guard_write(write, would_fork.value_or(true)));
     const bool is_guess = actor().may_guess();
     if (!appends && !job().looks.dates_batches) AHEAD_PASS(require_exit_hold());
@@ -411,8 +425,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   };
   long result = with_job_lock(attempt);
   if (result == kIsForkCheap) {
-    // A write without a checkpoint has no date, so a process that may load would wait at its close.
-    would_fork = program().logs_loads ? checkpoint_beats_waiting() : checkpoint_is_cheap();
+    would_fork = needs_date ? checkpoint_beats_waiting() : checkpoint_is_cheap();
     result = with_job_lock(attempt);
   }
   AHEAD_PASS(result);
