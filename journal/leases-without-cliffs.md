@@ -57,3 +57,25 @@ Ten starts of a Python tool with 20 hard-linked modules took 1.1 s, and 39.7 s w
 ## What is left
 
 - No simulator makes hard links, so their recalls rest on unit tests and system tests.
+
+## A job that waits for each directory
+
+We had leased ahead only for programs on the mount, since a job guesses and does not wait. But a `mkdir` on public local disk waits for the guesses before it.
+So the first copy of a tree from the share to local disk took a round trip for each directory, and each lease came just after its only use.
+
+| How the daemon knows that a job is waiting | Outcome |
+|---|---|
+| The job says so in its batch | Not built. That message also goes to the servers |
+| Every job's miss counts | Not built. A build would lease thousands of directories that it never reads, and get turns in its colleagues' busy ones |
+| The batch is small, changes nothing, and follows no other that is on its way | Chosen. It starts the walk, but earns no turn |
+
+Single runs over 60 ms in `ahead shell` from an empty cache, at a load of 60 to 80. Local disk takes 0.1 s or less.
+
+| Seconds, to local disk | Before | After |
+|---|---|---|
+| `git clone` of 300 files, whose objects lie in about 180 directories | 12.25 | 1.44 |
+| `cp -r` of those files | 1.21 | 0.44 |
+| Python's `copytree` | 1.42 | 0.68 |
+| `tar c \| tar -C` | 0.89 | 0.64 |
+
+A machine without leases still pays for each directory.

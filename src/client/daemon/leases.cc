@@ -175,6 +175,7 @@ Leases::Withheld Leases::withhold(Batch& batch, LeaseReader writer) {
     if (mutation && !withheld.contains(volume_of(*mutation)))
       withheld[volume_of(*mutation)] = volume(volume_of(*mutation)).holder.withhold(batch.steps);
   }
+  if (withheld.empty() && writer != LeaseReader::mount) note_if_job_waits(batch);
   if (withheld.empty() || (slots_taken_ == 0 && emptied_at() == 0)) return withheld;
   give_back_moved_folders(batch);
   add_reads(batch, writer);

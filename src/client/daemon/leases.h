@@ -105,6 +105,8 @@ class Leases {
   void add_reads(Batch& batch, LeaseReader writer) const;
   void give_back_moved_folders(const Batch& batch);
 
+  // For a job's batch that changes nothing.
+  void note_if_job_waits(const Batch& batch);
   void wake_at(Time time);
   void tick();
   void want_incomplete_folders();

@@ -3,6 +3,7 @@
 
 #include "client/daemon/leases.h"
 #include "client/daemon/leases_volume.h"
+#include "wire/protocol/steps.h"
 
 namespace ahead::client {
 namespace {
@@ -48,6 +49,23 @@ void Leases::note_miss(const Inode& inode, bool is_waiting) {
     waited_for_ = folder;
   }
   if (due_ == 0 || wanted_.size() == 1 || is_waiting) wake_at(boot_time());
+}
+
+// `cp -r` and `git clone` to local disk wait at each mkdir for their guesses about the last folder,
+// as they would on the mount. A job that runs ahead has several batches on their way, or large
+// ones. Unlike a program on the mount it gets no turn in a busy folder, which would hold up the
+// writer.
+void Leases::note_if_job_waits(const Batch& batch) {
+  constexpr size_t kMostStepBytes = 16 * kKiB;
+  if (batch.after != 0 || batch.steps.size() > kMostStepBytes || fetcher_.open_bulk_fetches() > 0)
+    return;
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const Guess& guess = std::get<Guess>(*step);
+    const auto found = volumes_.find(volume_of(guess.ino));
+    if (guess.aspect == Aspect::name && found != volumes_.end() &&
+        !found->second->holder.holds(guess.ino))
+      waited_for_ = guess.ino;
+  }
 }
 
 void Leases::wake_at(Time time) {

@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from harness import PYTHON
+from harness import PYTHON, eventually
 from harness.rigs.leases import await_leases, metric, questions
 
 pytestmark = pytest.mark.lab(leases=True)
@@ -97,3 +97,13 @@ def test_a_walk_beyond_the_table_gives_back_the_leases_that_it_has_left_behind(l
     centre.plain("echo new >first/file")
     assert office.plain("stat -c %s first/file").output == "4\n"
     await_leases(office, "stat first/file; ls tree/7/7 tree/99/16999")
+
+
+def test_a_job_that_copies_a_tree_to_local_disk_gets_leases_ahead(lab):
+    """Each mkdir waits for the guesses before it, so the job would pay a round trip for each directory."""
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    centre.run("mkdir tree; cd tree; " + make(600, 'os.mkdir(name), open(name + "/file", "w").write(name)'))
+    centre.daemon("stop")
+    office.run(f"cp -r $(ls -U tree | sed -n '1,100s|^|tree/|p') {lab.scratch}")
+    eventually(lambda: metric(lab, "leased_folders") > 120, 30)
+    assert [copy.read_text() == copy.parent.name for copy in lab.scratch.glob("*/file")] == [True] * 100
