@@ -155,6 +155,26 @@ def test_sleeping_volumes_that_are_woken_in_turns_get_snapshots_of_one_moment(la
     assert first - second in (0, 1) and second > 0
 
 
+@pytest.mark.lab(servers=1)
+def test_a_crash_hides_no_change_to_a_sleeping_volume_that_has_its_snapshot_already(lab):
+    """P78. The sequencer counts such changes only in memory. Polling the list keeps the volume awake until the command stands."""
+    for number in range(1, 19):
+        lab.volume("create", f"v{number}")
+    ann = lab.client("ann")
+    eventually(lambda: all(is_asleep(lab, number) for number in range(1, 19)))
+    taking = lab.adopt(Job(f"exec {BIN}/ahead snapshot create {lab.folder} / all --recursive", "."))
+    eventually(lambda: not is_asleep(lab, 15) or taking.process.poll() is not None)
+    eventually(lambda: snapshots(lab, "v15"))
+    taking.process.send_signal(signal.SIGSTOP)
+    ann.plain("echo >v15/first; echo >v18/second")
+    lab.server(1, "kill"), ann.daemon("kill"), lab.server(1, "start")
+    eventually(lambda: is_asleep(lab, 15))
+    taking.process.send_signal(signal.SIGCONT)
+    assert "19 snapshots" in taking.finish().output
+    found = lab.client("bob").plain("ls v15/.snapshot/all v18/.snapshot/all").output.split()
+    assert ("first" in found) == ("second" in found)
+
+
 @pytest.mark.lab(settings=["orphan_grace = '1s'", "sweep_every = '1s'"])
 def test_a_deleted_volume_gives_back_its_room_and_its_threads(lab):
     lab.volume("create", "chip")
