@@ -39,6 +39,4 @@ None of these has a test. The bugs that we can show are in [the known issues](..
 - Once, at a load of 250 and with process ids nearly used up, a job's `fchmod` of an inherited file gave `ENOTCONN` after its daemon was killed and started again (`test_a_change_waits_while_there_is_no_daemon`). It passed in 143 further runs.
 - Once in some 640 promotions, a standby's first server fell silent just after it was promoted: see [the standby](standby.md#seen-once).
 - A group that is down costs a backup 2 s for each of its volumes.
-- A cut of many sleeping volumes takes a volume's early snapshot as current if its sequencer counted no change and its log has at most one further entry. Before it asked for both, a crash of that sequencer could have hidden a change. That is from reading the code, and has no test.
-  `test_sleeping_volumes_that_are_woken_in_turns_get_snapshots_of_one_moment` does not always reach that path, since the command may have woken enough volumes before.
 - With `sweep_every = "1s"` and `awake_volumes = 4`, 26 new volumes were not all asleep at once within a minute, in two of three tries.

@@ -13,6 +13,7 @@ So one scratch volume beside the others ended every job of the firm at a change 
 
 **Not chosen.** Never to count a `Welcome` as seen. That would also spare clients after a loss of the main site. But a job that has outlasted its daemon may have read what the new daemon knows nothing of, and the `Welcome` covers that.
 
-**What is left.** A `stat` of the volume's root is a use. To spare that client too, its cache would have to forget one volume while it runs.
+**What is left** is the known issue scratch1. A `stat` of the volume's root is a use, and so is a prefetch of it beside other directories. A daemon that is restarted across the change also takes the worst for granted.
+The same seed then found nothing in 11 promotions. But in another run one client of four started afresh at each of the last five of seven. To spare it, a running cache would have to forget one volume, and know that no job has guessed from it.
 
 **Test.** `test_a_client_that_has_only_listed_a_scratch_volumes_name_keeps_its_jobs_through_a_change_of_sites`.

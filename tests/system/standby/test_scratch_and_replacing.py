@@ -53,6 +53,20 @@ def test_a_client_that_has_only_listed_a_scratch_volumes_name_keeps_its_jobs_thr
     assert "afresh" not in lab.logs()["office"]
 
 
+@pytest.mark.known_bug("scratch1", race=True, controls=["held"])
+@pytest.mark.parametrize("volume", ["scratch", "held"])
+def test_a_job_outlasts_a_change_of_sites_though_its_daemon_has_prefetched_another_volume(lab, volume):
+    """P342. Misses in three directories have the daemon fetch their siblings."""
+    lab.volume("create", "k", group=2)
+    lab.client("other").plain("mkdir {c..j}; for file in {c..j}/{1..9}; do head -c 200K /dev/urandom >$file; done")
+    if volume == "scratch":
+        standby(lab, "exclude k")
+    job = lab.client("office", "20ms").start("cat {c..j}/* >/dev/null; echo; read; echo later >file", stdin=subprocess.PIPE)
+    job.read_line()
+    standby(lab, "promote")
+    job.tell(), job.finish()
+
+
 def test_the_list_of_volumes_says_which_are_scratch(lab):
     two_volumes(lab)
     standby(lab, "exclude b")
