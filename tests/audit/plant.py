@@ -77,11 +77,33 @@ BUGS = {
         ("order", "stale"), "--only"),
     "semaphore-posted-under-a-guess": Bug([
         # Granting the store outright would be harmless: the runtime takes that back after the fault, until all is committed.
-        ("run/state/regions.cc", "AHEAD_CHECK(sys(SYS_pwrite64, fd, old_bytes, length, offset) == length);", "AHEAD_CHECK(fd >= 0);")],
+        ("run/state/regions.cc", "  if (size <= offset) return;\n", "  if (size > 0) return;\n")],
         ("differs",), "differential --gap 99 --only board pool nap"),
-    "stores-to-a-mapping-kept-back": Bug([
-        ("run/runtime/mm/mappings.cc", "!only_looks(call)) write_stores();", "!only_looks(call)) {}")],
-        ("differs",), "differential --gap 99 --only window"),
+    "pages-kept-through-a-rollback": Bug([
+        ("run/state/claimed_files.cc", "  make_hole(window, kWindowBytes);\n", ""),
+        ("run/state/claimed_files.cc", "  filled.clear();\n", ""),
+        ("run/state/claimed_files.cc", "  job().claimed.filled_bytes -= filled.bytes();\n", "")],
+        ("p28",), "history --trials claimed --faults"),
+    "mapping-misses-a-truncation": Bug([
+        ("run/state/claimed_files.cc", "change.verb != Verb::zero && inode.size >= size;", "change.verb != Verb::zero;")],
+        ("differs",), "differential --gap 99 --only view view view view"),
+    "connect-does-not-wait": Bug([
+        ("run/runtime/syscalls/sockets.cc", "  note_peer(fd);\n  // With AF_UNSPEC",
+         "  if (address->sa_family == AF_INET) return sys(SYS_connect, fd, address, length);\n  // With AF_UNSPEC")],
+        ("leak",), "differential --gap 99 --only letter"),
+    "old-socket-connects-under-a-guess": Bug([
+        ("run/runtime/syscalls/own_connections.cc", 'is_unseen_description(fd) ? await_verdict() : wait_until_committed("a socket")',
+         "await_verdict()")],
+        ("differs", "error", "hang"), "differential --gap 99 --only connection"),
+    "message-does-not-wait": Bug([
+        ("run/runtime/syscalls/messages.cc", "!job().system_v.find(Kind::queue, id)) return kUseMount;\n  if (program().borrows_memory",
+         """!job().system_v.find(Kind::queue, id))
+            return sys(SYS_msgsnd, id, call.arguments[1], size, call.arguments[3]);\n  if (program().borrows_memory""")],
+        ("leak",), "differential --gap 99 --only letter"),
+    "dead-mount-answers-for-an-inherited-file": Bug([
+        ("run/runtime/vfs/inherited.cc", "descriptor(fd).holds_output && !job().has_output_on_share &&\n"
+         "      !is_daemon_away() && !is_on_former_mount(fd))", "is_on_former_mount(fd))")],
+        ("differs",), "differential --restarts --only slots slots vectors"),
     "large-write-repeats-its-start": Bug([
         ("run/runtime/vfs/mutate.cc", "start + done;\n      write.data = {bytes.data() + done,",
          "start + done;\n      write.data = {bytes.data() + done % (8 * kMaxRecordData),")],
@@ -154,7 +176,7 @@ BUGS = {
          "    if (mutation_.verb == Verb::remove) return set_name(Ino::none), 0;")],
         ("p232",), "history --trials renamed --faults"),
     "watchers-miss-an-outage": Bug([
-        ("client/fuse/inotify/watchers.cc", "    catch_up();\n", "")],
+        ("client/fuse/inotify/volume_watches.cc", "  if (!has_gap) return;\n", "  if (has_gap || !has_gap) return;\n")],
         ("p195",), "history --trials watched --faults kill_all"),
     "gateway-keeps-old-pages": Bug([
         ("client/fuse/gateway/operations.cc", "file->direct_io = (file->flags & O_ACCMODE) != O_WRONLY;", "file->keep_cache = true;"),
@@ -166,6 +188,52 @@ BUGS = {
         ("run/supervisor/record_rules.cc", "if (!as_local_change(output)) job().sinks.take_back(output);",
          "if (!as_local_change(output) && output.action != Output::Action::take_input) job().sinks.take_back(output);")],
         ("p153",), "history --trials copied --faults"),
+    "stamp-ignores-the-files": Bug([
+        ("server/sequencer/stamps/stamp_check.cc", "sum && sum->versions == *stamp.files &&", "sum &&")],
+        ("p39",), "history --trials stamped --faults"),
+    "free-space-always-true": Bug([
+        ("server/sequencer/transaction.cc", "return space_->value() == guess.value;", "return true;")],
+        ("p107",), "history --trials room --faults"),
+    "full-disk-drops-writes": Bug([
+        ("server/sequencer/transaction.cc", "takes_room(proposed)) return ENOSPC;",
+         "takes_room(proposed)) return proposed.verb == Verb::write ? 0 : ENOSPC;")],
+        ("p66",), "history --trials full --faults"),
+    "spool-dropped-after-a-reboot": Bug([
+        ("client/fuse/writeback/spool_replay.cc", "  Spooled all;\n", "  Spooled all;\n  if (!is_of_this_boot) return all;\n")],
+        ("p127",), "history --trials blackout --faults"),
+    "backup-may-end-early": Bug([
+        ("tools/backup/backup_file.cc", "    const auto piece = next_piece(records, check);\n",
+         "    const auto piece = next_piece(records, check);\n    if (!piece) return {};\n"),
+        ("tools/backup/backup_file.cc", "    const auto piece = next_piece(records, Check::nothing);\n",
+         "    const auto piece = next_piece(records, Check::nothing);\n    if (!piece) return trees;\n")],
+        ("p351",), "history --trials piped --faults"),
+    "rollback-destroys-new-bytes": Bug([
+        ("tools/control/rollback.cc", 'if (present.is_file()) link_.require({Aspect::content, live, "", present.content_version});', "")],
+        ("p416",), "history --trials rolled --faults"),
+    "snapshot-lock-shortened": Bug([
+        ("server/sequencer/snapshots.cc", "  if (order.until < row.locked_until) return EPERM;\n", ""),
+        ("tools/admin/snapshot_commands.cc", "if (until < found->locked_until)", "if (until < 0)")],  # The command asks first.
+        ("p415",), "history --trials rolled --faults"),
+    "broken-lock-does-not-fence": Bug([
+        ("server/sequencer/sequencer.cc", "(stream ? stream->fenced : sessions_", "(stream ? false : sessions_"),
+        ("server/sequencer/expiry.cc", "!row || row->fenced ||", "!row ||")],
+        ("p412",), "history --trials broken --faults"),
+    "slow-disk-is-a-spare": Bug([
+        ("tools/admin/cluster_commands.cc", "kLeastSickSync = 200 * kMillisecond;", "kLeastSickSync = 200 * kSecond;")],
+        ("p413",), "history --trials quota --faults slow_spare"),
+    "client-wakes-no-volume": Bug([
+        ("server/volumes/host_sleep.cc", "  if (!sleep_.ask_for(volume, Clock::now(), asker)) return;\n",
+         "  if (asker == Sleep::Asker::client || !sleep_.ask_for(volume, Clock::now(), asker)) return;\n")],
+        ("p411",), "history --trials asleep --faults"),
+    "drill-ignores-the-cut": Bug([
+        ("server/volumes/standby/drill.cc", "  if ((*store)->point() != volume.point) return has_changed;\n",
+         """  if (volume.id == VolumeId{1}) std::this_thread::sleep_for(500ms),
+              std::ignore = sources_[volume.id].copy->apply_to(**store, volume.point.position + 20);\n"""),
+        ("server/volumes/standby/drill.cc", "apply(volume.point.position + 1,", "apply((*store)->applied() + 1,")],
+        ("p347",), "history --sites change"),
+    "scratch-loses-its-quota": Bug([
+        ("tools/admin/scratch_volumes.cc", "    if (settings) AHEAD_TRY(restore_settings(**own, *settings, volume->path));\n", "")],
+        ("p348",), "history --seed 2 --sites change"),
     "cut-at-several-moments": Bug([
         ("server/volumes/main_site.cc", "const Cut points = Cutter(*links_, uint64_t{random()} << 32 | random()).take(wish);",
          """Cut points;

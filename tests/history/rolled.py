@@ -1,10 +1,10 @@
 """A trial of `ahead snapshot rollback` and of locked snapshots: see docs/use/snapshots.md."""
 import contextlib
 import errno
+import itertools
 import json
 import os
-import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from .rig import NEAR, Failed
@@ -16,7 +16,7 @@ MISFITS = errno.ENOENT, errno.EEXIST, errno.ENOTDIR, errno.EISDIR, errno.ENOTEMP
 
 
 class Rolled(Trial):
-    """A random tree is rolled back to a locked snapshot, by a command that is killed once, while a colleague may be appending."""
+    """A random tree is rolled back to a locked snapshot, by a command that may be killed, while a colleague may be appending."""
 
     def plan(self) -> None:
         self.top, self.name = self.rig.mount(NEAR.client) / VOLUME, f"t{self.number}"
@@ -46,15 +46,14 @@ class Rolled(Trial):
                 if error.errno not in MISFITS:
                     raise
 
-    def append_for_a_while(self) -> list[str]:
+    def keep_appending(self, until: Future) -> list[str]:
         """Returns the lines that were saved in a file that still had its name afterwards."""
         saved = []
-        for turn in range(25):
+        for turn in itertools.takewhile(lambda _: not until.done(), itertools.count()):
             line, path = f"{self.name}-{turn}.\n", self.top / f"log{turn % 3}"
             with open(path, "a") as file, contextlib.suppress(FileNotFoundError):
                 file.write(line), file.flush(), os.fsync(file.fileno())
                 saved += [line] * os.path.samestat(os.fstat(file.fileno()), path.stat())
-            time.sleep(0.01)
         return saved
 
     def check_the_lock(self) -> None:
@@ -74,17 +73,18 @@ class Rolled(Trial):
         self.rig.insist(lambda _: self.snapshot("lock", self.name, "--for", "3m"))
         self.check_the_lock()
         self.churn()
-        replaced, has_colleague = describe(self.top), self.dice.random() < 0.5
+        replaced, has_colleague = describe(self.top), self.dice.random() < 0.6
         with ThreadPoolExecutor(1) as pool:
-            appended = pool.submit(self.append_for_a_while if has_colleague else list)
-            self.rig.interrupt(self.dice.uniform(0.02, 0.3), "snapshot", "rollback", self.rig.lab, VOLUME, self.name)
+            killed_after = self.dice.choice([self.dice.uniform(0.02, 0.3), 10])
+            first = pool.submit(self.rig.interrupt, killed_after, "snapshot", "rollback", self.rig.lab, VOLUME, self.name)
+            appended = self.keep_appending(first) if has_colleague else []
         self.rig.insist(lambda _: self.snapshot("rollback", self.name))
         self.compare("the volume", wanted, self.top)
         kept = [self.top / ".snapshot" / name for name in self.snapshots("before-rollback")]
         if not has_colleague:
             self.compare("what it replaced", replaced, kept[0] if kept else self.top)
         logs = "".join(log.read_text() for folder in kept for log in folder.glob("log*"))
-        if lost := [line for line in appended.result() if line not in logs]:
+        if lost := [line for line in appended if line not in logs]:
             self.rig.trouble("P416", f"trial {self.number}: a rollback has destroyed {lost}")
         self.rig.insist(lambda _: [self.snapshot("delete", name) for name in self.snapshots("before-rollback")])
         self.rig.record.add("trial", number=self.number, kind="rolled", things={}, runs=[], copies=[], facts={})

@@ -42,6 +42,12 @@ def drop_view(view: View) -> None:
     os.close(view.file)
 
 
+def read_into(part: memoryview, file: int) -> int:
+    with open(file, "rb", buffering=0, closefd=False) as reader:
+        reader.seek(0)
+        return reader.readinto(part)
+
+
 def touch_pages(dice: Random, token: str, view: View) -> object:
     """It stays within the file, beyond whose end a page gives SIGBUS."""
     end, other = min(len(view.pages), view.pages.size()), dice.choice(VIEWS)
@@ -51,7 +57,7 @@ def touch_pages(dice: Random, token: str, view: View) -> object:
         if view.is_writable:
             calls += [lambda: part.__setitem__(slice(None), token.encode().ljust(len(part), b"#")[:len(part)])] * 4
         if not os.path.sameopenfile(view.file, other.file):  # The result of an overlapping copy is not defined.
-            calls += [lambda: os.pwrite(other.file, part, start)] + [lambda: os.preadv(other.file, [part], 0)] * view.is_writable
+            calls += [lambda: os.pwrite(other.file, part, start)] + [lambda: read_into(part, other.file)] * view.is_writable
         return dice.choice(calls)()
 
 
@@ -61,11 +67,13 @@ def use_file(dice: Random, token: str, view: View) -> object:
     def by_name(flags: int) -> int:
         return opened(dice, name_of_a_file(dice, root), os.O_WRONLY | flags, lambda file: os.write(file, token.encode()))
 
+    if dice.random() < 0.03:  # These may move the file to the mount, where it stays until it is unmapped.
+        return view.pages.resize(dice.choice(SIZES)) if view.is_writable else view.pages.madvise(mmap.MADV_DONTNEED)
     return dice.choice([
         lambda: os.pwrite(view.file, token.encode(), offset), lambda: zlib.crc32(os.pread(view.file, 999_999, 0)),
         lambda: os.ftruncate(view.file, dice.choice([offset, *SIZES])), lambda: os.fsync(view.file),
         lambda: LIBC.fallocate(view.file, PUNCH_HOLE, ctypes.c_long(offset), ctypes.c_long(dice.choice(SIZES))),
-        lambda: view.pages.madvise(mmap.MADV_DONTNEED), lambda: view.is_writable and view.pages.resize(dice.choice(SIZES)),
+        lambda: (os.ftruncate(view.file, offset), os.ftruncate(view.file, len(view.pages))),
         lambda: by_name(os.O_APPEND), lambda: by_name(dice.choice([0, os.O_TRUNC])),
         lambda: os.unlink(name_of_a_file(dice, root)),
         lambda: os.rename(name_of_a_file(dice, root), name_of_a_file(dice, root)), lambda: drop_view(view)])()
