@@ -39,6 +39,29 @@ struct NextCheckpoint {
   uint64_t faults_before = 0;  // between that and the one before
 };
 
+// A build server such as Bazel's works on local disk, and reads the share only under leases. Its
+// checkpoints then spare it nothing but waits for the supervisor, which are far shorter than a
+// fork. Without one, though, its next guess on the share waits a round trip. So it does without
+// once the forks since the job last needed the servers have cost as much as that.
+class ForksWithoutServers {
+ public:
+  // `last_sent` is the job's last guess on the share or change to it. `weight` is from
+  // checkpoint_weight(). Counts the fork, if there is to be one.
+  constexpr bool have_cost_enough(uint64_t last_sent, uint64_t weight, Time round_trip) {
+    constexpr Time kTimePerMiB = 100 * kMicrosecond, kLeastRoundTrip = 40 * kMillisecond;
+    constexpr Time kLeastDearFork = 10 * kMillisecond;
+    if (std::exchange(since_, last_sent) != last_sent) spent_ = 0;
+    const Time cost = static_cast<Time>(weight / kMiB) * kTimePerMiB;
+    if (cost < kLeastDearFork) return false;
+    if (spent_ >= std::max(round_trip, kLeastRoundTrip)) return true;
+    return spent_ += cost, false;
+  }
+
+ private:
+  uint64_t since_ = 0;
+  Time spent_ = 0;
+};
+
 // Whether it is worth a fork just so that a write to the share can fail at its own call.
 constexpr bool is_cheap_to_checkpoint(uint64_t bytes, bool has_threads) {
   return checkpoint_weight(bytes, has_threads) <= kCheapCheckpointBytes;

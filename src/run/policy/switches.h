@@ -23,22 +23,23 @@ enum class Policy : uint8_t {
   spare_spawns,  // not between a vfork and its execve, where no checkpoint can be taken
   whole_turns,   // not while a barrier would keep it from being sent
   // When to take a checkpoint, and how.
-  zygotes,         // programs that start alike share their first
-  only_child,      // a parent hears from its only new child without a new one
-  made_by_parent,  // a parent forks its child's first, if cores are spare
-  while_idle,      // a parent takes its next while it waits for a child
-  before_growing,  // a process takes its next before it maps much more memory
-  hang_back,       // a pipe's reader lets a busy writer finish, which then needs only one
-  keep_place,      // a pipe's reader keeps its place in line while it takes one
-  huge_pages,      // the job's shared memory is made of them, which makes each fork cheaper
-  huge_heaps,      // so are large heaps: see run/runtime/mm/huge_heaps.h
+  zygotes,           // programs that start alike share their first
+  only_child,        // a parent hears from its only new child without a new one
+  made_by_parent,    // a parent forks its child's first, if cores are spare
+  while_idle,        // a parent takes its next while it waits for a child
+  before_growing,    // a process takes its next before it maps much more memory
+  hang_back,         // a pipe's reader lets a busy writer finish, which then needs only one
+  keep_place,        // a pipe's reader keeps its place in line while it takes one
+  await_supervisor,  // a large process takes none while the servers have nothing to confirm
+  huge_pages,        // the job's shared memory is made of them, which makes each fork cheaper
+  huge_heaps,        // so are large heaps: see run/runtime/mm/huge_heaps.h
   kCount,
 };
 
 inline constexpr std::string_view kPolicyNames[] = {
-    "stride",    "large-gap",  "linger",         "spare-spawns", "whole-turns",
-    "zygotes",   "only-child", "made-by-parent", "while-idle",   "before-growing",
-    "hang-back", "keep-place", "huge-pages",     "huge-heaps"};
+    "stride",    "large-gap",  "linger",           "spare-spawns", "whole-turns",
+    "zygotes",   "only-child", "made-by-parent",   "while-idle",   "before-growing",
+    "hang-back", "keep-place", "await-supervisor", "huge-pages",   "huge-heaps"};
 static_assert(std::size(kPolicyNames) == static_cast<size_t>(Policy::kCount));
 
 // All zeros has every policy on.

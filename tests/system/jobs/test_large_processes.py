@@ -57,3 +57,22 @@ def test_what_it_writes_is_saved_though_it_stays_busy_and_nobody_waits(lab):
     eventually(lambda: centre.plain("cat out", status=None).output == NEW)
     centre.plain("touch stop")
     assert job.finish().output == "ready\nstopped\n"
+
+
+BUILD_SERVER = f"""exec {PYTHON} -uc 'import mmap, os, subprocess
+heap, share = mmap.mmap(-1, 200 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE), os.getcwd()
+os.chdir("/")
+for _ in range(12): subprocess.run(["/bin/true"])
+%s'"""
+
+
+def test_it_stops_forking_while_the_servers_have_nothing_to_confirm(lab):
+    client = lab.client("client")
+    with_policy, without = (client.run(BUILD_SERVER % "", env={"AHEAD_POLICY_OFF": off}).stats["checkpoints"]
+                            for off in ("", "await-supervisor"))
+    assert with_policy < without - 5
+
+
+def test_its_next_guess_is_then_put_right_all_the_same(lab):
+    stale = Stale(lab, BUILD_SERVER % 'print("ready"), input(), print(open(share + "/header").read(), end="")')
+    assert stale.heal().output == f"{NEW}\n"

@@ -198,6 +198,17 @@ bool is_worth_cloning(const Footprint& memory) {
   return history.fork_pays(memory.bytes, copying_time(memory), guesses, job().round_trip);
 }
 
+bool had_better_await_supervisor(const Footprint& memory) {
+  if (!has_policy(Policy::await_supervisor)) return false;
+  const uint64_t weight = checkpoint_weight(memory.bytes, program().is_threaded());
+  if (weight <= kCheapCheckpointBytes) return false;
+  const JobLock lock;
+  const Journal& journal = job().journal;
+  const Position last_sent = std::max<Position>(journal.last_guess, journal.last_change);
+  return last_sent <= journal.confirmed &&
+         program().forks_without_servers.have_cost_enough(last_sent, weight, job().round_trip);
+}
+
 Checkpoint* reserve_metered_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
   Checkpoint* added = reserve_checkpoint(actor(), page_tables_of(memory) + kProcessCost);
   if (!added) return nullptr;
@@ -305,7 +316,7 @@ long take_checkpoint() {
     without = {fits_under_cap(memory) ? CloneObstacle::fork_is_dearer : CloneObstacle::over_the_cap,
                memory.bytes};
     Checkpoint* checkpoint = nullptr;
-    if (is_worth_cloning(memory)) {
+    if (!had_better_await_supervisor(memory) && is_worth_cloning(memory)) {
       AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
         checkpoint = reserve_clone(memory);
         if (checkpoint) return 0L;
@@ -414,7 +425,7 @@ void leave_session_keeper() {
 void checkpoint_in_advance(bool before_loading) {
   if (!can_be_cloned() || !close_for_checkpoint()) return;
   const Footprint memory = before_loading ? Footprint{kProcessCost} : footprint();
-  if (!is_worth_cloning(memory)) return;
+  if (had_better_await_supervisor(memory) || !is_worth_cloning(memory)) return;
   Checkpoint* checkpoint;
   stop_lock_free_stats();
   {

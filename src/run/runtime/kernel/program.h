@@ -200,6 +200,7 @@ struct Program : SpawnInheritedState {
   uint32_t threads_made;
   Time last_call_outside;  // when it began
   ForkHistory fork_history;
+  ForksWithoutServers forks_without_servers;
   struct {
     bool is_wanted;  // it has mapped memory that others may share
     pid_t watched;   // the real process for which the watcher was last seen to
