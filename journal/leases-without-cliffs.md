@@ -52,6 +52,7 @@ Two runs of `bench/main.py --servers 1 mount-trees`, at 60 ms, on four cores of 
 | `ls -l` of 3,000 files that a running job has made | 1.46, 1.49 |
 
 The slowest 20,000 took 2.2 to 3.2 times as long as the quickest, where the bar is 2. A later run gave 2.2 in the first walk and 1.7 in the second.
+Since [a lone caller is served faster](mount-speed.md#a-lone-caller), one run at a load of 55 gave 2.14 and 2.18 s, and ratios of 2.3 and 3.1: the quickest part gained most. Another, on cores that a fault test shared, gave 3.5 and 2.5.
 Ten starts of a Python tool with 20 hard-linked modules took 1.1 s, and 39.7 s with the last release, in one run each.
 
 ## What is left
