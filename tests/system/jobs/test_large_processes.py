@@ -31,6 +31,16 @@ def test_it_runs_ahead_and_goes_back(lab):
     assert stale.heal().output == f"{NEW} 20\n" and stale.centre.plain("cat out19").output == NEW
 
 
+def test_it_goes_back_to_the_checkpoint_that_it_took_as_it_began_to_grow(lab):
+    """P1, P4. Its append comes before that checkpoint, and its stores after."""
+    stale = Stale(lab, f"""exec {PYTHON} -uc 'import mmap
+print("ready"), input(), open("log", "a").write("once")
+heap = mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE)
+heap[0] += 1
+print(open("header").read().strip(), heap[0])'""")
+    assert stale.heal().output == f"{NEW} 1\n" and stale.centre.plain("cat log").output == "once"
+
+
 def test_it_is_stopped_at_the_cap_though_it_makes_no_call(lab):
     stale = Slow(lab, LARGE % 'name(b"copying")\nfor at in range(0, len(heap), 4096): heap[at] += 1; sum(range(300))\n'
                               'print(value, heap[0], heap[-4096])')

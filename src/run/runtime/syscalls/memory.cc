@@ -258,6 +258,13 @@ long map_untracked(const SyscallArgs& call, const Descriptor& file) {
   return result;
 }
 
+// As a simulator allocates its state. Its checkpoint may be its shell's, which the next batch
+// boundary ends, and a fork after it has filled a gigabyte costs a second. Stacks and reservations
+// mostly stay empty, and less than this is not worth asking about.
+bool is_about_to_grow(size_t length, int protection, int flags) {
+  return length >= 32 * kMiB && protection & PROT_WRITE && !(flags & (MAP_NORESERVE | MAP_STACK));
+}
+
 // A copy is made of several of the kernel's mappings, and mremap moves only one at a time.
 long move_pages(char* from, char* to, size_t length) {
   const long moved = sys(SYS_mremap, from, length, length, MREMAP_MAYMOVE | MREMAP_FIXED, to);
@@ -349,6 +356,8 @@ long advise_about_fork(char* start, size_t length, int advice) {
 }  // namespace
 
 long sys_mmap(void* address, size_t length, int protection, int flags, int fd, int64_t offset) {
+  if (flags & MAP_ANONYMOUS && !(flags & MAP_SHARED) && is_about_to_grow(length, protection, flags))
+    checkpoint_before_growing(length);
   const SyscallArgs call = syscall_args(SYS_mmap, address, length, protection, flags, fd, offset);
   const bool is_shared = flags & MAP_SHARED, is_anonymous = flags & MAP_ANONYMOUS;
   Mapping mapping{.start = static_cast<char*>(address),
