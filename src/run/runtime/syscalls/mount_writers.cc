@@ -1,5 +1,6 @@
 #include "run/runtime/syscalls/mount_writers.h"
 
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 #include "run/runtime/mm/table.h"
 
@@ -27,6 +28,9 @@ bool can_write_through(ShareMount::Id mount) {
 // that is stopped. We must not go on before it has the file, or a remount could still succeed.
 long start_writing_mount(ShareMount::Id mount) {
   using enum MountWriters::RealFile;
+  // This may be the process's first effect, and wakes the supervisor in the middle of the call.
+  // That must not close the batch by an estimate from when the process was small.
+  estimate_next_checkpoint();
   bool has_asked = false;
   return retry_until_ready([&]() -> long {
     const JobLock lock;
