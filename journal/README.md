@@ -235,6 +235,7 @@ three entries below are the place to start.
 | [cost-of-a-process](cost-of-a-process.md) | Why does a build with no turns still take 1.25 times local, and what is the floor? |
 | [cost-of-threads](cost-of-threads.md) | What do real tools cost in a job with no wait, and how long should a batch stay open beside a large process? |
 | [where-the-clock-goes](where-the-clock-goes.md) | Is a full build held up by a serial path, and do huge pages for programs help? |
+| [what-is-left-of-the-build](what-is-left-of-the-build.md) | What is the floor under each bar that the build misses, and why was a large simulator slow only on idle machines? |
 | [races-of-the-mount](races-of-the-mount.md) | What went wrong when the daemon heard late of a close, or a `stat` slept in the kernel? |
 | [races-of-volumes](races-of-volumes.md) | Which of the administrator's commands returned before their effect held everywhere? |
 | [races-of-servers](races-of-servers.md) | Which background work of a server did a command or a test take for done? |

@@ -508,7 +508,7 @@ The local builds were up to 18% slower in the runs of `c543ec23`, by their media
 | `scratch-in-tmp` | 0.58/0.20, 0.57/0.22, 0.61/0.21 | 0.55/0.17, 0.61/0.19, 0.60/0.19 | 0.64/0.19, 0.63/0.22, 0.65/0.19 | Missed in two runs of three, by up to 0.03 |
 | `package-under-fakeroot` | 1.52/0.32, 1.55/0.36, 1.63/0.32 | 1.61/0.43, 1.57/0.35, 1.49/0.34 | 1.61/0.39, 1.63/0.36, 1.60/0.41 | Missed by 0.7 |
 
-The check passed eight, seven and seven of nine. `mapped-linker-output` meets its bar by about 0.02 s. `large-simulator` took 3.8 s in four tries of nine, and 2.4 to 2.8 s in the rest. It never took over 2.61 s at `bd990b21`, where each try had a new lab. We did not look for the cause.
+The check passed eight, seven and seven of nine. `mapped-linker-output` meets its bar by about 0.02 s. `large-simulator` took 3.8 s in four tries of nine, and 2.4 to 2.8 s in the rest. It never took over 2.61 s at `bd990b21`, where each try had a new lab. [The cause](what-is-left-of-the-build.md#the-simulator-that-took-25-or-38-s) was found later.
 
 ### Every flow
 
