@@ -40,3 +40,4 @@ None of these has a test. The bugs that we can show are in [the known issues](..
 - Once in some 640 promotions, a standby's first server fell silent just after it was promoted: see [the standby](standby.md#seen-once).
 - A group that is down costs a backup 2 s for each of its volumes.
 - With `sweep_every = "1s"` and `awake_volumes = 4`, 26 new volumes were not all asleep at once within a minute, in two of three tries.
+- `simulate-job 8102958` at `17a7b331`, one of 3,000 seeds, ends with "the search gave up". An `fstat` by a committed process there [counts a sibling's held append as later](waits-for-local-times.md), which the search tries too late. With that one call's hint moved earlier, it explains the run.
