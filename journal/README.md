@@ -52,6 +52,7 @@ three entries below are the place to start.
 | [beyond-checkpoints](beyond-checkpoints.md) | Which processes get no checkpoint, why, and when is a wait better than a fork? |
 | [own-connections](own-connections.md) | How much of a TCP connection within a job can be undone, and how is its connect? |
 | [what-still-waits](what-still-waits.md) | Which calls of real tools still wait for the link, flow by flow, and which could be cured? |
+| [servers-and-event-loops](servers-and-event-loops.md) | Why were Bazel, asyncio and clients of a socket server slow, and what is left? |
 | [system-v](system-v.md) | How can fakeroot run ahead, when anybody can reach its queues and its semaphore? |
 | [fewer-turns-on-local-disk](fewer-turns-on-local-disk.md) | How does a job get a `/tmp` of its own without a mount, and why is a JVM refused its counters? |
 | [large-processes](large-processes.md) | How does a process that is larger than the cap run ahead? |
