@@ -21,14 +21,20 @@ namespace {
 // A note has this only until a lock is taken through a read-only descriptor.
 constexpr std::string_view kOnlyWriters = " only writers";
 
-// By inode and device, each with its descriptor's path.
-using OpenFiles = std::multimap<std::pair<Ino, dev_t>, std::string>;
+struct OpenFile {
+  std::pair<Ino, dev_t> id;
+  std::string descriptor;  // its path in /proc
+  bool is_folder = false;
+};
+using OpenFiles = std::multimap<std::pair<Ino, dev_t>, OpenFile>;
 
-std::optional<std::pair<Ino, dev_t>> file_at(const std::string& path) {
+std::optional<OpenFile> file_at(const std::string& path) {
   // Without the flag, this would call the mount.
   struct statx file;
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &file) != 0) return std::nullopt;
-  return std::pair(Ino{file.stx_ino}, makedev(file.stx_dev_major, file.stx_dev_minor));
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_TYPE, &file) != 0)
+    return std::nullopt;
+  const dev_t device = makedev(file.stx_dev_major, file.stx_dev_minor);
+  return OpenFile{{Ino{file.stx_ino}, device}, path, S_ISDIR(file.stx_mode)};
 }
 
 bool add_open_files(pid_t process, OpenFiles& files) {
@@ -37,7 +43,7 @@ bool add_open_files(pid_t process, OpenFiles& files) {
   if (!names) return false;
   for (const std::string& name : *names) {
     if (const auto file = file_at(folder + name)) {
-      files.emplace(*file, folder + name);
+      files.emplace(file->id, *file);
     } else if (char link; errno == EACCES && ::readlink((folder + name).c_str(), &link, 1) < 0 &&
                           errno == EACCES) {
       return false;  // root without CAP_SYS_PTRACE may list them, and no more
@@ -50,7 +56,7 @@ bool add_open_files(pid_t process, OpenFiles& files) {
 std::optional<std::string> descriptor_of(const LostFile& file, const auto& lost,
                                          const OpenFiles& open) {
   for (auto [at, end] = open.equal_range({file.ino, file.device}); at != end; ++at) {
-    if (!lost.is_new(at->second)) return at->second;
+    if (!lost.is_new(at->second.descriptor)) return at->second.descriptor;
   }
   return std::nullopt;
 }
@@ -66,7 +72,7 @@ std::vector<ProcessDescriptor> descriptors_of(const LostFile& file, const auto& 
   std::vector<ProcessDescriptor> found;
   for (const auto& [process, open] : processes) {
     for (auto [at, end] = open.equal_range({file.ino, file.device}); at != end; ++at) {
-      const std::string& path = at->second;
+      const std::string& path = at->second.descriptor;
       if (!lost.is_new(path) && !(lost.only_writers && is_read_only(path)))
         found.push_back({process, std::stoi(path.substr(path.rfind('/') + 1))});
     }
@@ -75,23 +81,20 @@ std::vector<ProcessDescriptor> descriptors_of(const LostFile& file, const auto& 
 }
 
 bool leads_to(const std::string& descriptor, const LostFile& file) {
-  return file_at(descriptor) == std::pair(file.ino, file.device);
+  const std::optional<OpenFile> open = file_at(descriptor);
+  return open && open->id == std::pair(file.ino, file.device);
 }
 
 // The mount claims a folder's lock for whoever has it open: see fuse/state/folder_locks.h. One who
-// has not called flock does not count on that, and must not be fenced. Returns whether there is
-// any.
+// has not called flock does not count on that, and must not be fenced. Nor must one who has closed
+// it since `files` was listed. Returns whether there is any.
 bool drop_unlocked_folders(OpenFiles& files, const std::function<bool(Ino)>& is_locked) {
   return std::erase_if(files, [&](const auto& one) {
-           const std::filesystem::path link = one.second;
-           struct statx file;
-           if (!is_locked(one.first.first) ||
-               statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &file) != 0 ||
-               !S_ISDIR(file.stx_mode))
-             return false;
+           if (!one.second.is_folder || !is_locked(one.first.first)) return false;
+           const std::filesystem::path link = one.second.descriptor;
            const Result<std::string> info =
                read_file(link.parent_path().parent_path() / "fdinfo" / link.filename());
-           return info && info->find("FLOCK") == std::string::npos;
+           return info ? info->find("FLOCK") == std::string::npos : info.error().code == ENOENT;
          }) > 0;
 }
 
