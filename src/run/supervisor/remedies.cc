@@ -112,6 +112,7 @@ std::string_view remedy_for_place(std::string_view reason, const Waits::Reason& 
            "could keep to itself are named below";
   }
   if (subject.place == Place::local_file) {
+    if (has("fsync")) return "that waits in private folders too: keep the file on the share";
     return std::string_view(subject.file).starts_with("/tmp/")
                ? "outsiders can see /tmp: pass --private-tmp, or keep it in $TMPDIR"
                : "outsiders can see it: keep it on the share or in $TMPDIR";

@@ -40,6 +40,13 @@ def test_a_local_file_elsewhere(lab):
     assert "mkdir on local disk" not in explained(office, SCRATCH.format(".")).stats["waits"]
 
 
+def test_a_sync_of_a_local_file(lab):
+    office, script = lab.client("office"), ": >result$$; : >{0}/file; sync {0}/file"
+    said = remedy(explained(office, script.format(lab.scratch / "cache"), "--private", str(lab.scratch / "cache")), "fsync")
+    assert "keep the file on the share" in said and "--private-tmp" not in said
+    assert "fsync" not in explained(office, script.format(".")).stats["waits"]
+
+
 def test_output_between_changes(lab):
     office, script = lab.client("office"), "for n in $(seq 20); do echo $n; mkdir $$-$n; done"
     assert "--relay-output" in remedy(explained(office, script), "local effects before a change")
