@@ -65,3 +65,21 @@ With their locks guessed, both tools still took 9 to 14 times local disk's time 
 machine). Nearly all of their waiting was then for stores to the JVM's counters, a shared mapping in `/tmp/hsperfdata_USER` that
 `jstat` can read. With `-XX:-UsePerfData` a first Gradle build waited 3 s in all, where it had waited 108 s, and took 13 turns.
 Running ahead of that file needs a lease on a local file, as there is on one of the share.
+
+## Fossil, and Subversion under `ahead run`
+
+Fossil reads its settings from a SQLite file in the home folder between statements on its two databases on the share. Each read takes and frees a lock on local disk, and each statement takes and frees locks on the share.
+Outsiders can test both, so the turns are true: the local lock may be taken only once the share's last unlock is real, and the next lock on the share only after that. One statement at a time, they cannot be shared.
+
+Subversion prints a line for each file that it checks out. Under `ahead run` each line must be shown before the next file is sent, which is one true turn for each file.
+
+Single runs over 60 ms from an empty cache, at a load of 35 to 50:
+
+| Seconds | Local | Job | Its turns | With the remedy | Plain mount |
+|---|---|---|---|---|---|
+| The flow `fossil` | 0.36 | 47.6 | 1,490 | 2.25 and 13 turns, with `--private` for the home folder | Not run |
+| The same with one commit of 10 files | 0.09 | 12.6 | 428 | | 31.4 |
+| The flow `subversion` with 60 files, under `ahead run` | 0.19 | 4.7 | 73 | `ahead shell` takes no turn | 121.4 |
+
+Many of Fossil's turns have nothing to send, so they average half a round trip. What is left with `--private` is its `fsync` of that file, which waits anywhere on local disk.
+The supervisor could keep a shared lock from one read to the next, and spare nearly all the turns. But an outsider's write lock would then be refused while no program holds the file, so we did not build it.

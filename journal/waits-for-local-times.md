@@ -36,13 +36,24 @@ A folder still waits, since a busy one would have changed again, and the look wo
 
 ## Measured
 
-One run each in `ahead shell` over 60 ms after an edit, on four cores of a machine with a load of 40 to 50. Seconds are waits, summed over the processes. Wall times there varied twofold on local disk alone, so we give none.
+All are in `ahead shell` over 60 ms after an edit, on four cores of a machine with a load of 35 to 55, with the versions in turn. Waits are summed over the processes. "Before" is 43554922, and "after" has all of this entry.
 
-| | ccache, before | After | SCons, before | After |
+| `ccache`, two runs | Waits, s | Checkpoints | Seconds | Local, s |
 |---|---|---|---|---|
-| Times of a file with held changes | 37.7, 38.5 | 21.5, 16.7 | 27.1 | 24.0 |
-| A look after a change, or a sibling's look | 5.1, 5.0 | 6.1, 6.8 | 10.0 | 0.3 |
-| Checkpoints | 3,315 | 1,733 | 1,637 | 1,489 |
+| 989d9ddd | 43.7, 41.9 | 3,740, 3,441 | 10.5, 9.5 | 6.1, 5.6 |
+| Before | 45.4, 44.0 | 3,574, 3,492 | 9.7, 8.9 | 4.6, 4.2 |
+| After | 28.5, 23.8 | 1,927, 1,743 | 9.3, 9.4 | 5.4, 5.2 |
+
+**The flow's rise from 2.5 to 3.8 times local disk since 989d9ddd does not show here.** In [the runs that gave it](speed-runs.md) the share's time rose by 11%, and local disk's fell by 30%, beside other flows.
+With eight compilers on four busy cores the waits overlap other work, so the seconds hardly move. Two at a time, on 24 files, show more:
+
+| Share/local, s | Before | After | With `--private` for the home folder |
+|---|---|---|---|
+| ccache | 5.02/2.24, 4.43/1.86, 4.31/1.55 | 3.83/1.70, 4.10/2.20, 4.20/1.66 | 1.88/1.60, 1.92/1.59 |
+| SCons | 5.96/2.02, 4.77/1.91, 5.24/1.90 | 4.65/1.96, 4.45/2.29, 4.41/1.70 | The whole flow with `--private-tmp`: 6.24/5.16 |
+| Meson, which finds ccache | 7.32/3.61 | 5.45/3.52 | 3.43/3.21 |
+
+We did not time the three changes apart. By the reasons of the waits, the pause took SCons's 10.0 s for "a look after a change" to 0.3, and the other two took ccache's 38 s for "the times" to 17 to 21.
 
 ## A wait that asked for no boundary
 
@@ -63,3 +74,9 @@ The old and the new programs ran in turn over 60 ms, twice from an empty cache a
 Four waits for each compilation, in both. Two are true: one as the command first touches local disk after `make`'s guesses, and one after its object has been written.
 The other two follow guesses of a source and a header that nobody has changed. The client holds a lease on their folder, but withholds all of its names while any batch that adds an object there is on its way.
 Withholding only the batch's own names would end them. That takes a shared filter of names, and a listing whose version moves without a gap: some 200 lines in the daemon, the mount and the table that they share.
+
+With only the two true waits, a compilation of 140 ms would take 260, which is 1.9 times local disk. So without a private folder the bar of 1.2 is out of reach.
+
+**Go is slower with its cache declared private:** 5.15 s for 1.81 on local disk and 6.49 for 3.40, against 2.74 for 1.51 without. With a public cache, `go` waits once, is then committed, and reads under leases.
+With a private one it never waits, so it goes on guessing. Its compilers and linkers map their files in `$TMPDIR` and call `fallocate`, and each of those then waits a round trip: over 4 s in all.
+Ending that takes held writes that a mapping of a local file can show. Without the option, Go waits about four round trips, and some 300 times for the supervisor to make its steps in `$TMPDIR` before a creation in the cache.
