@@ -55,6 +55,8 @@ class Index {
   void change_names(Ino folder, Version from, Version to, std::span<const NameFact> changes);
   void forget_name(Ino folder, std::string_view name);
   void forget_listing(Ino folder);
+  // Whatever name is not known to have been so at this version, present or absent, is asked again.
+  void forget_names_before(Ino folder, Version version);
   std::optional<Version> listed_version(Ino folder) const;
   // Whether all its names were fetched, even if some changes have been missed since.
   bool was_listed(Ino folder) const;

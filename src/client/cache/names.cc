@@ -195,6 +195,20 @@ void Index::forget_listing(Ino folder) {
   if (names_of(folder)) set_listed(*node(folder), std::nullopt);
 }
 
+void Index::forget_names_before(Ino folder, Version version) {
+  make_room();
+  const Ref old = names_of(folder);
+  if (!old || at<NameTable>(old).floor >= version) return;
+  std::vector<Ref> kept;
+  for_each(base_, old + kNamesTable, [&](Ref entry) {
+    if (at<ListedName>(entry).seen_at >= version) kept.push_back(entry);
+  });
+  const Ref names = new_names(kept.size() + 4, {});
+  at<NameTable>(names).floor = at<NameTable>(old).floor;
+  for (const Ref ref : kept) place(names + kNamesTable, tag_of(at<ListedName>(ref).name()), ref);
+  node(folder)->below.store(names, std::memory_order_release);
+}
+
 std::optional<Version> Index::listed_version(Ino folder) const {
   const Ref names = names_of(folder);
   const uint64_t exact = names ? at<NameTable>(names).exact.load() : 0;

@@ -87,7 +87,7 @@ bool vet(const AskWarnings& wish) {
 }
 
 bool vet(const OutdatedInodes& some) {
-  return some.inos.size() + some.handles.size() <= kInodesKeptOpenAtOnce;
+  return some.inos.size() + some.handles.size() + some.folders.size() <= kInodesKeptOpenAtOnce;
 }
 
 // Each volume that is named gets a link.

@@ -52,6 +52,8 @@ void JobServer::repeat_verdict(const JobPtr& job, Batch batch) {
 void JobServer::handle(const JobPtr& job, OutdatedInodes outdated) {
   for (const auto& [handle, home] : outdated.handles)
     engine_.cache().index().keep_handle(handle, home);
+  for (const InodeVersions& folder : outdated.folders)
+    engine_.cache().index().forget_names_before(folder.ino, folder.content_version);
   if (outdated.inos.empty()) return;
   for (const Ino ino : outdated.inos) engine_.cache().index().forget_inode(ino);
   const Charge charged = charge(job, kKiB + outdated.inos.size() * sizeof(Inode));

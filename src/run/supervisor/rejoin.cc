@@ -118,6 +118,21 @@ std::vector<KeptHandle> handles_lacked_by(const CacheView& cache) {
   return handles;
 }
 
+// An older listing would have the job guess that its own working folder does not exist.
+std::vector<InodeVersions> folders_older_in(const CacheView& cache, std::span<const Ino> cached) {
+  using namespace layout;
+  const auto* const index = reinterpret_cast<const char*>(kIndexAddress);
+  const Header& header = at<Header>(index, 0);
+  std::vector<InodeVersions> folders;
+  for (const Ino ino : cached) {
+    const Node* const seen = find_node(index, header.roots[header.generation % 2], ino);
+    if (seen && seen->inode.is_folder() &&
+        cache.listed_version(ino).value_or(0) < seen->inode.content_version)
+      folders.push_back(InodeVersions::of(seen->inode));
+  }
+  return folders;
+}
+
 template <class T>
 Status send_in_parts(Rejoined& joined, std::span<const T> rest,
                      std::vector<T> OutdatedInodes::*field) {
@@ -140,6 +155,7 @@ Status correct_cache(Rejoined& joined, bool is_new_daemon) {
   if (index == MAP_FAILED) return system_error("cannot map the client's cache");
   const CacheView before(reinterpret_cast<const void*>(kIndexAddress)), now(index);
   std::vector<Ino> inos = inodes_in(static_cast<const char*>(index));
+  const auto folders = is_new_daemon ? folders_older_in(now, inos) : std::vector<InodeVersions>();
   std::erase_if(inos, [&](Ino ino) {
     Inode seen, cached;
     return !now.find_inode(ino, cached) ||
@@ -148,6 +164,7 @@ Status correct_cache(Rejoined& joined, bool is_new_daemon) {
   const auto handles = is_new_daemon ? handles_lacked_by(now) : std::vector<KeptHandle>();
   ::munmap(index, kIndexBytes);
   AHEAD_TRY(send_in_parts<KeptHandle>(joined, handles, &OutdatedInodes::handles));
+  AHEAD_TRY(send_in_parts<InodeVersions>(joined, folders, &OutdatedInodes::folders));
   AHEAD_TRY(send_in_parts<Ino>(joined, inos, &OutdatedInodes::inos));
   AHEAD_TRY(ask<ClientStatus>(joined, AskStatus{}));  // by then it has dealt with those
   return {};

@@ -240,10 +240,11 @@ struct KeptHandle {
 // The job may have seen later versions of these than the cache has. Unanswered.
 struct OutdatedInodes {
   std::vector<Ino> inos;
-  std::vector<KeptHandle> handles;  // that the cache lacks
+  std::vector<KeptHandle> handles;     // that the cache lacks
+  std::vector<InodeVersions> folders;  // as the job has seen them; the cache's names may be older
 
   AHEAD_FIELDS(inos)
-  AHEAD_ADDED_FIELDS(handles)
+  AHEAD_ADDED_FIELDS(handles, folders)
 };
 
 // Every Batch gets one Verdict, in order, across reconnects and failovers. By the time the job has

@@ -1,11 +1,14 @@
 """A restart of the daemon undoes no process that guessed right."""
 import os
+import shutil
+import subprocess
 import time
 
 import pytest
 from harness import PYTHON, eventually
 from harness.rigs.ended_jobs import has_no_batches
 from harness.rigs.file import script_file
+from harness.stale import PAUSE
 
 # A process that comes back from a checkpoint is a clone, whose page faults are counted from zero.
 WRITER = """import os, resource, sys
@@ -52,3 +55,20 @@ def test_a_restart_of_the_daemon_does_not_roll_back_a_process_for_anothers_exit_
     job = ann.start(f"{PYTHON} -c '{LARGE}'; {PYTHON} {script_file(lab, WRITER)} {go}; true")
     restart_under_unsaved_write(lab, ann, go)
     assert job.read_line() == "calm\n"
+
+
+@pytest.mark.lab(leases=False)  # a lease would bring the listing up to date, if it came in time
+@pytest.mark.parametrize("name", ["new", "old"])
+def test_a_job_does_not_guess_from_names_that_are_older_than_it_has_seen(lab, name):
+    """P5. The next daemon starts from an older copy of the cache, as it does after a kill."""
+    ann, aside = lab.client("ann", "20ms"), lab.scratch / "cache"
+    cache = ann.folder / "state/cache"
+    ann.plain("mkdir folder; echo >folder/old; ls -lR")
+    ann.daemon("stop"), shutil.copytree(cache, aside), ann.daemon("start")
+    ann.plain(f"echo >draft; mv draft folder/{name}; ls -lR")
+    job = ann.start(f"{PAUSE}; : >saved; sync saved; {PAUSE}; test -e folder/{name}", stdin=subprocess.PIPE)
+    job.read_line()
+    ann.daemon("stop"), shutil.rmtree(cache), shutil.copytree(aside, cache), ann.daemon("start")
+    job.tell(), job.read_line()
+    ann.plain("stat folder"), job.tell()  # the cache now has the folder's new inode, beside its old names
+    assert job.finish().stats["wrong_guesses"] == 0
