@@ -11,6 +11,7 @@ not.
 after a restart, even if none was killed. A hold is also taken whenever the job has paused its dating.
 
 **Narrowed.** If nobody was killed, only the processes that had a hold now go back, with their ended children. The others had none before the restart either: their changes have dates, or `ahead run` answers for them.
+Nor do the holders, if the command is running and every unsaved change has a date.
 So one large writer or one polled file no longer costs an `ahead shell` all its unconfirmed work at every later restart.
 
 **Fix.** None yet for the holders themselves. Let living processes take their holds again before the fence is lifted, and blame only those that have died.

@@ -213,7 +213,7 @@ void DyingProcesses::lift_fence() {
 
 // A command that has ended on a guess would still have been there to get a signal for its whole
 // group. So all processes go back, and not only the killed. A restart alone has ended every hold,
-// so those that had one go back and take another. The rest have lost nothing by it.
+// so those that had one go back and take another, unless no unsaved change needs one any more.
 Blame DyingProcesses::blame_the_dead(const std::vector<JournalStep>& unconfirmed) {
   const std::vector<Dying> dead = std::exchange(dead_, {});
   const bool has_restarted = std::exchange(has_restarted_, false);
@@ -228,14 +228,18 @@ Blame DyingProcesses::blame_the_dead(const std::vector<JournalStep>& unconfirmed
         last_change_of_family(process) > job().journal.confirmed)
       killed.insert(&process);
   });
+  const Process* const command = job().first_process;
+  bool needs_holds = !command || command->state != Process::State::running ||
+                     job().looks.undated_through > job().journal.confirmed;
   bool has_changes = false;
   for (const JournalStep& step : unconfirmed) {
     if (!step.change || step.change->mutation.verb == Verb::lock) continue;
     has_changes = true;
+    needs_holds |= step.change->is_undated;
     if (step.change->is_undated && killed.contains(step.process))
       abandon_job("a killed process's last writes could be neither saved nor undone");
   }
-  if (!has_changes || (killed.empty() && !has_restarted)) return {};
+  if (!has_changes || (killed.empty() && !(has_restarted && needs_holds))) return {};
   Blame blame{
       .causes = {{"a background process", has_restarted ? "lost its daemon" : "was killed"}}};
   job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {

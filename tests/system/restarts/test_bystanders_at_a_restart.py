@@ -23,7 +23,9 @@ LARGE = """import os
 file = os.open("trace", os.O_WRONLY | os.O_CREAT)
 memory = b"x" * (400 << 20)
 for _ in range(3):
-    os.write(file, b"line"), os.fsync(file)"""
+    os.write(file, b"line"), os.fsync(file)
+del memory
+"""
 
 
 def restart_under_unsaved_write(lab, ann, go, before_write=lambda: None):
@@ -47,12 +49,14 @@ def test_a_restart_of_the_daemon_does_not_roll_back_a_background_process(lab, la
     assert job.read_line() == "calm\n"
 
 
-def test_a_restart_of_the_daemon_does_not_roll_back_a_process_for_anothers_exit_hold(lab):
-    """P5. An earlier process of the job was too large to take checkpoints for its writes, and so held up its own end."""
+@pytest.mark.parametrize("holder", ["another", "the same"])
+def test_a_restart_of_the_daemon_does_not_roll_back_a_process_for_an_earlier_exit_hold(lab, holder):
+    """P5. A process was once too large to take checkpoints for its writes, and so held up its own end. Those are all saved."""
     ann = lab.client("ann", "20ms")
     ann.run(": >log; ls")  # the next job then knows that the servers have room
     os.mkfifo(go := lab.scratch / "go")
-    job = ann.start(f"{PYTHON} -c '{LARGE}'; {PYTHON} {script_file(lab, WRITER)} {go}; true")
+    first, second = (LARGE, WRITER) if holder == "another" else ("", LARGE + WRITER)
+    job = ann.start(f"{PYTHON} -c '{first}'; {PYTHON} {script_file(lab, second)} {go}; true")
     restart_under_unsaved_write(lab, ann, go)
     assert job.read_line() == "calm\n"
 
