@@ -39,7 +39,29 @@ Why it is exact:
 
 **What it costs.** A leased read has one more load, from a cache line that it has just read. A supervisor has one more descriptor. A rejoin waits for up to 0.54 s more after a kill.
 
+## Older names
+
+A killed daemon's successor starts from an older copy of the cache. A rejoining job had it drop the inodes that were older than the job had seen, but a listing outlasts its inode. So the job guessed that its own folder did not exist.
+That guess was truly wrong, but the job knew better, and it was the commonest cause of all. Now the job also names each folder whose listing is older, and the daemon forgets what it has not heard of since that version.
+A name that the cache lacks is fetched, so no answer changes. Our first tests of this mostly passed without the fix, until they waited for the folder's new inode before they looked.
+
+## Results
+
+One run each, on a busy machine, with only daemons and their caches harmed.
+
+| Recorder | Code | Faults | Bystanders rolled back, and why |
+|---|---|---|---|
+| Audit, seed 6501, 150 s | Before | 33 | 4, each for its own file |
+| The same | With succession | 32 | None. Nor in 200 s of seed 6503, with two groups and 187 faults of all kinds |
+| History, only bystander trials, seed 1502, 150 s | With succession | 103 | 12 in 181 trials. By their messages, 11 fit older names and one [an exit hold](bugs/a-restart-rolled-back-a-background-process.md) |
+| The same | And without older names | 105 | 5 in 221: three for exit holds, and two for their own file with extended attributes, which we did not trace |
+| The same | And with fewer holders going back | 105 | 2 in 236, both for their own files, after two restarts in a row |
+
+So of the two bystanders in an earlier harsh run of seed 1502, the one with the old cache fits older names. The other fits rejoin1 or final1. That run's timing cannot be repeated, so neither is proved.
+
 ## What is left
+
+After two restarts under one unsaved edit, the first daemon's leases still count as a read. The sequencer keeps only the latest use and the latest by anybody else, so it can leave out one session and no more.
 
 A new sequencer still takes everything that is not private to have been read (known22). No existing mechanism fits, since the change that would make a folder private is the very one that is on its way.
 
