@@ -434,6 +434,56 @@ The audit has no option for sleep. So a wrapper set `sleep_after = "1s"`, paused
 | P412 to P416 | `lock break`, a slow disk's standing as a spare, reserved room, locked snapshots and `snapshot rollback` |
 | In the changelog only | The shorter failover, which no recorder times; the sweep after a large removal; remounts |
 
+## Trials of what no recorder checked
+
+Somebody who wrote none of the product added nine trials, four kinds of random operation, restarts under the differential test, and drills and a scratch volume for two sites. [The page on the checks](../docs/internals/audit.md) says what each does.
+All ran on four cores, at a load of 20 to 90 on 32. None showed a lost write, a wrong answer or a leak. They found three bugs that end or hold up jobs, and each is traced and has an entry in `bugs`.
+
+| Run | Source | Size | Result |
+|---|---|---|---|
+| `differential --only view`, seeds 7001 and 7004 | `43554922` | 54 comparisons, 44,607 operations, 35 faults | No findings. Most files soon moved to the mount, so that says little |
+| `differential --only connection messages letter`, seeds 7002 and 7005 | The same | 27 comparisons, 12,895 operations, 28 faults | No findings |
+| `differential --restarts`, seeds 7003 and 7006 | The same | 28 comparisons, 13,524 operations, 414 restarts | No findings |
+| Eight of the new trials, without faults of servers; seed 7011 | The same | 121,892 operations | No findings |
+| The same with `--harsh`, seed 7012 | The same | 3 minutes, 311,014 operations, 273 faults | **P36, P47:** [a killed daemon lingered for 46 s](bugs/a-daemon-that-was-killed-after-a-pause-lingered.md). Mended |
+| `--sites`, seed 7022 | The same | 9 promotions, 13,841 operations | **P342, 24 times:** [a scratch volume made strangers start afresh](bugs/a-scratch-volume-made-strangers-start-afresh.md). Mended in part |
+| The same | With both fixes | 11 promotions, 14,705 operations, one drill | No findings |
+| `--trials full`, seed 7031 | The same | 1 minute | **P414, the recorder's fault:** it kept only the end of a long `cluster status` that had failed |
+| The same, with the whole status | The same | 1.2 minutes, 205 refused writes, 72 faults | No findings |
+| `--sites change`, seed 2, with bugs planted in drills and commands | `f9987a73` | 7 promotions | **P342, 7 times,** besides the planted. That is scratch1, which is **open** |
+| `--sites change`, seed 1, with bugs planted in drills and watchers | About `50455dd5` | 12 promotions | **P186,** besides the planted: [a closed folder passed for a lost lock](bugs/a-folder-that-was-closed-passed-for-a-lost-lock.md). Mended |
+| The same without planted bugs, before that fix | `50455dd5` | 11 promotions, 14,496 operations | No findings |
+| `--harsh`, seven trials, seed 7041 | `f9987a73` | 3 minutes, 9,602 operations, 192 faults | No findings |
+| `--harsh`, seed 7052 | `dcb3009f` | 3 minutes, 80,257 operations, 306 faults | **P5, not traced:** a bystander without leases was rolled back 0.5 s after its killed daemon had returned, since its own log "was changed" by its own user |
+| `--trials asleep`, seed 7071 | The same | 2 minutes, 136 operations, 95 faults | No findings. The volume was seen asleep three times, and in none of the runs beside other trials. **So sleep is still barely checked** |
+| `differential --restarts`, seed 7061; mappings and calls, seed 7062 | The same | 26 comparisons, 16,435 operations, 183 restarts, 13 faults | No findings |
+
+**Planted bugs.** Several were built into one set of programs, and told apart by their trials. `tests/audit/plant.py` has them. A refill from several peers and the servers' power already had theirs.
+
+| Planted | Caught as |
+|---|---|
+| A claimed file's pages outlast a rollback | *claimed*: 262 undone values |
+| Its pages miss a truncation | **Missed at first:** `preadv`, `madvise` and `mremap` soon moved each file to the mount. With those gone or rare, one comparison differed in 40 s |
+| A `connect` to an outsider, or a `msgsnd`, does not wait | *leak*, in three and two comparisons |
+| An old socket connects to the job's own listener under a guess | *hang*, twice |
+| A dead mount answers for an inherited file | *differs*, twice |
+| A stamp ignores its files | *stamped*: 47 stale reads |
+| A guess of free space always passes | *room*: 108 stale figures |
+| A full disk drops writes, and says yes | *full*: four lost writes |
+| A spool of an earlier boot is dropped | *blackout*, four times |
+| A backup may end early | *piped*, five times |
+| A rollback does not guess what it replaces | **Missed at first:** the writer had often stopped before the command began. It now writes until the command ends: 11 findings in 21 trials |
+| A snapshot's lock can be shortened | **Missed** with only the server's check gone, since the command asks first. So the trial does not show that the *servers* refuse; a unit test does |
+| A broken lock does not fence | **Missed** with one of two checks gone. With both, seven locks had two holders |
+| A slow disk counts as a spare | P413 |
+| A client wakes no volume | *asleep*: four hangs |
+| A drill takes one volume beyond the cut | P347, 18 times. Our first try left a volume short of the cut, and showed in none of three drills |
+| A scratch volume loses its quota | P348, at every promotion |
+
+Three older planted bugs no longer fitted the source. One is replaced by the first two above. The semaphore's is rewritten and was caught. The watchers' is rewritten, and compiles, but has not been run.
+
+**Still without a trial:** P349, P352, P353, P410, reserved room (P414), semaphores against outsiders (P361), and what a client's power cut does to its cache.
+
 ## Results with volumes, leases and private objects
 
 An independent audit ran on eight separate machines: two groups of three servers, a machine 60 ms from them, and one beside

@@ -109,6 +109,8 @@ Each of these was planted, and caught within two minutes. `tests/audit/plant.py`
 
 A client that ignores a loss was planted too. Its programs then hung, so it was caught, but says nothing about the check that it was meant for.
 
+It has since got drills and a scratch volume: see [its runs](audit-runs.md#trials-of-what-no-recorder-checked).
+
 It also showed that a lock of a client that starts afresh blocks others for a whole `lock_lease`, as after a crash. That is left.
 
 ## What is not built
