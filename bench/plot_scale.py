@@ -1,4 +1,4 @@
-"""Draws latency against throughput, clients and servers. Run alone, it draws docs/scale.png from the table in docs/scale.md."""
+"""Draws latency against throughput, clients and servers. Run alone, it draws journal/scale.png from the table in journal/scale-runs.md."""
 import re
 from pathlib import Path
 
@@ -7,7 +7,7 @@ import matplotlib
 matplotlib.use("Agg")
 from matplotlib import pyplot, ticker  # noqa: E402
 
-DOCS = Path(__file__).resolve().parents[1] / "docs"
+JOURNAL = Path(__file__).resolve().parents[1] / "journal"
 COLUMNS = "offered", "clients", "servers", "confirmed", "median", "direct", "all"
 USUAL = {"offered": 200_000, "clients": 2400, "servers": 3}
 PANELS = [("offered", "confirmed", "Operations confirmed a second"), ("clients", "clients", "Clients, at 200,000 a second"),
@@ -33,8 +33,8 @@ def plot_scale(runs, path):
 
 
 def main():
-    rows = re.findall(r"^(?:\| [\d,]+ ){7}\|$", (DOCS / "scale.md").read_text(), re.M)
-    plot_scale([dict(zip(COLUMNS, map(int, re.findall(r"\d+", row.replace(",", ""))))) for row in rows], DOCS / "scale.png")
+    rows = re.findall(r"^(?:\| [\d,]+ ){7}\|$", (JOURNAL / "scale-runs.md").read_text(), re.M)
+    plot_scale([dict(zip(COLUMNS, map(int, re.findall(r"\d+", row.replace(",", ""))))) for row in rows], JOURNAL / "scale.png")
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ machines of clients are the fewest that have the descriptors.
 
 **The second question.** One machine of 32 cores is full at about 600,000 a second. What do fifteen servers in five groups sustain, and which thread stops them?
 
-The results are in [scale.md](../docs/scale.md). The separate machines took 53 core-hours, in five sittings.
+The results are in [scale-runs](scale-runs.md#release-03). The separate machines took 53 core-hours, in five sittings.
 
 ## A crowd
 

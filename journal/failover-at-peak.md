@@ -75,7 +75,7 @@ With the wait planted out, the test of a quick election read a stale file.
 
 Those runs offered 200,000 a second to servers that confirmed 220,000 at best, and four of the six were behind before the kill. A stall of *s* at a load of *ρ* takes *sρ*/(1 − *ρ*) to drain, which is 7 s for 0.7 s at 91%.
 Handshakes, and fetches on the sequencer, then took more than the 9% that were spare. At 72,000 a second, about 85%, the old servers' backlog here also lasted until the load ended, with a slowest batch of 4.1 s.
-**So did that of the new ones in one run of two,** with 8.3 s. The other drained in 3.4 s, with 2.6. We think that the machine took the spare time, as those hosts did, but did not show it. Separate machines were not tried again.
+**So did that of the new ones in one run of two,** with 8.3 s. The other drained in 3.4 s, with 2.6. We think that the machine took the spare time, as those hosts did, but did not show it. [Later runs on separate machines](builds-on-separate-machines.md#a-kill-at-70-of-the-limit) bear that out.
 
 ## Wrong guesses
 

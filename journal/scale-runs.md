@@ -1,10 +1,10 @@
-# Runs at scale for 0.1 and 0.2
+# Runs at scale up to 0.3
 
-Every run of the load up to release 0.2, the discarded ones too. [docs/scale.md](../docs/scale.md) has the figures that still stand.
+Every run of the load up to release 0.2, the discarded ones too, and [the figures of 0.3](#release-03). [docs/scale.md](../docs/scale.md) has today's.
 
 Fifteen servers in five groups confirmed 1.2 million operations a second for five minutes, and four groups confirmed 3.3 times
 what one did. **2,000,000 a second was not reached, and on the machines that we had no run with volumes met the bars for latency.**
-[Several groups](../docs/scale.md#several-groups) has each figure. The sections after it were measured with one volume, before there were others.
+[Several groups](#several-groups) has each figure. The sections after it were measured with one volume, before there were others.
 
 ## The load
 
@@ -103,7 +103,7 @@ header took its writer a median of 84 ms, like any other write, and every client
 **A real build** of the 60,000-file workspace during the load took 13.7 to 14.6 s, against 11.8 to 12.4 s on local disk:
 **1.16 times**. From an empty cache it took 13.9 and 14.5 s, 1.18 times. The results were identical.
 
-![Latency against throughput, clients and servers](../docs/scale.png)
+![Latency against throughput, clients and servers](scale.png)
 
 | Offered a second | Clients | Servers | Confirmed | Direct, median | Direct, 99% | All, 99% |
 |---|---|---|---|---|---|---|
@@ -219,3 +219,46 @@ three hours, and a whole server is replaced in a day and a half. Inode numbers s
 
 None of that was run: our largest store was 14 GB. Content is kept in RocksDB's blob files, and we do not know how those behave
 at 2 TB. Each of a server's twelve volumes would have its own cache and write buffers, about 18 GB together.
+
+## Release 0.3
+
+Each figure is one run on separate machines, whose hosts stole from nothing to over half of a server's time. No verdict or fetch was wrong. [crowds](crowds.md) has the crowds and the failovers.
+
+### Fifteen servers
+
+Fifteen separate servers in five groups, three volumes in each group, and 10,000 clients, a third of whom span volumes. Times are in ms. *Direct* operations are those not behind a wrong guess.
+
+| Offered a second | For | Confirmed | Direct, median | Direct, 99% | |
+|---|---|---|---|---|---|
+| 1,000,000 | 15 s | 993,000 | 127 to 137 | **297 to 315** | No backlog. Five of each server's eight cores were busy |
+| 2,000,000 | 15 s | **about 1,500,000** | 184 to 200 | **2,800 to 3,600** | Six cores were busy, and one server lost 59% of its time to its host |
+| 1,100,000 | 5 minutes | **1,090,000** | 132 to 140 | **880 to 950** | Early on, one server lost 56% of its time and five others over 16%. The backlog grew to 2.9 million operations, and drained in 44 s |
+
+**The limit is processor time, spread over every thread.** No sequencer's thread was over 46% busy, and etcd takes less as the load grows. At its cost for an operation, with the kernel's share,
+2,000,000 a second without a backlog needs about nine groups of these servers. A batch that spans volumes also waits for a second sequencer.
+
+### A build under the small load
+
+A warm `ahead run -- make -s -j8` of the 60,000-file workspace, 60 ms from three separate servers, took 17.9 to 18.4 s while they were idle. It took 17.7 to 18.6 s, with the same results,
+while 2,400 clients had 200,000 operations a second confirmed and one streamed 25 MB/s. That is three runs each. During the first, 1,000 jobs on 1,000 cold daemons read the same 4 MiB of tools, all within 7.2 s.
+99% of the load's direct operations took 188 ms.
+
+### Three billion files and 5 PB, on paper
+
+Room decides the size. Take 250 volumes, each of 20 TB and 12 million files. Every server of a group holds all of that group's data.
+With five volumes to a group that is **50 groups, or 150 servers that hold 100 TB each**.
+
+| Measured | | At that size |
+|---|---|---|
+| Rows of a small file | 160 bytes, or 400 while files are being made | 10 to 24 GB on each server |
+| Memory | 3.3 GB for a server with three volumes of 11 million files | About 8 GB of caches on each server. Its 1.5 billion chunks have 2 GB of Bloom filters, so raise `cache_size` |
+| Operations | 200,000 a second for each group with no backlog; 67,000 when they range over all its 33 million files | 2,000,000 a second is 40,000 for each group, if they are spread evenly. One volume takes about 200,000 |
+| Making files | 130,000 a second in each group | 8 minutes |
+| Writing content | 165 MB/s for each group, with three servers on one disk | A week to move in, at 8 GB/s |
+| Copying a store | 310 MB/s for a move; 800 MB/s for a refill, in one run with three servers on 32 cores | 18 hours to move a volume, and **1.5 days to replace a server** |
+| A sweep | 440 MB/s, and 8 bytes of scratch disk for each chunk | 13 hours and 2.4 GB for each volume |
+
+So throughput is ample, and repair is the weak point: a group would be one fault from an outage for over a day. Use groups of five, or smaller servers, of which 250 groups of 20 TB is the far end.
+A client knows at most 256 servers for each volume.
+
+None of that was run. The rates for content are from a few gigabytes in the page cache, and the largest namespace had 100 million files.

@@ -26,7 +26,7 @@ On a quiet machine of 32 cores, which ran three servers and the load. 989d9ddd a
 | A GB written through the mount, processor s | 20.7, 24.8, 21.9 | 14.7, 15.2, 14.1 | 10: **missed** | About 7 |
 | Its rate, MB/s | 269, 221, 255 | 357, 347, 375 | | 620 on the one disk |
 
-The small load's batches wait longer since [commits gather](blob-log.md). The limits of builds are counted in [folder-stamps](folder-stamps.md), and the others below.
+The small load's batches waited longer since [commits gather](blob-log.md), and [most of that was needless](#a-round-that-was-waited-twice). The limits of builds are counted in [folder-stamps](folder-stamps.md), and the others below.
 The sequencer's thread was 96 to 98% busy, so the slowest batches are those that queued for it.
 
 | Of 1a94ef2e alone | | The aim |
@@ -98,6 +98,25 @@ We planted six faults in the new code, one at a time. The simulator caught four 
 
 A false claim under a stamp still counts as a read of any inode, and now until the end of its hold. That can make a colleague's dated batch late, as it could before.
 
+## A round that was waited twice
+
+We had put the small load's slower median down to gathering. But rounds of 4 and 10 ms should add 7 ms, and not 13. The stages in `/metrics` showed entries waiting 4 ms to be shipped, where a blob takes under 1.
+A round's entries are too large to ride in etcd. The committer shipped them, committed the round before since that was ready, and slept again. Now it waits up to 6 ms for the blob.
+
+| 400 clients at 60,000 a second on 4 cores, 60 ms away | Median batch, ms | Shipping, ms | Transactions | µs an operation |
+|---|---|---|---|---|
+| Before: on a quiet machine; on a busy one | 77.2; 80.3 | 3.7; 4.3 | 1,021; 927 | 22.4; 30.3 |
+| **Waiting for the blob** | 71.3; 74.2 | 0.4; 0.9 | 1,092; 978 | 20.6; 30.8 |
+| That, with rounds of 2 and 7 ms; busy | 69.9 | 0.8 | 1,255 | 30.1 |
+| That, with rounds of 2 and 10 ms; busy | 72.7 | 0.9 | 949 | 30.3 |
+| No gathering; in between | 67.2 | 0.3 | 2,812 | 44.4 |
+
+Each is one run. So 6 ms came back for nothing. Shorter rounds would gain 2 to 4 more, but at 200,000 a second, where no pause ends a round, they make up to twice the roll calls and two fifths more transactions. We left them.
+Committing each blob as soon as it is saved was not built: under builds it would leave no pause between transactions.
+
+**Small messages.** zstd took 17 µs to make 296 bytes into 199, for most answers to the load's fetches. A verdict has 248 bytes, just under the old threshold of 256, and larger numbers push it over.
+The threshold is now 512. By those counts it saves 0.2 to 0.3 µs an operation, which no run can tell from noise. In the profile that was left, the largest function had 2.6%: the write buffer's insert.
+
 ## What gained nothing
 
 | Tried | Result |
@@ -118,7 +137,7 @@ etcd and the committer were 0.49 s of a half build's 1.33, and peers and blobs 0
 Merging a file's writes in the job would remove seven mutations in eight.
 
 **An operation of the small load** is now mostly its messages: 9 µs of the 24, or 180 µs a batch. Of that the kernel takes about a quarter, TLS a fifth and zstd a tenth. A fetch costs 160 µs,
-of which RocksDB takes a half. A cache of directories' rows would save an estimated 0.8 µs an operation, and sending small messages uncompressed 1.2, at the cost of slow links. Neither was built: together they do not reach the aim, and builds would gain nothing.
+of which RocksDB takes a half. A cache of directories' rows would save an estimated 0.8 µs an operation, and sending batches uncompressed too about 0.9, at the cost of slow links. Neither was built: together they do not reach the aim, and builds would gain nothing.
 
 **A GB written.**
 
