@@ -10,7 +10,7 @@
 **The answers.** 200 builds fit three servers, but 100 fill a volume's sequencer. Fifteen servers held 800,000 a second, and kept up with 1,500,000 only on average. A kill missed its bars. No answer was wrong.
 
 All runs are of `ceab3854`, on virtual machines of 8 cores (AMD EPYC), and none is left out. *Steal* is the part of the processor time that a machine asked for which its host withheld. It changed from minute to minute,
-so we gave up looking for quiet hosts after replacing one machine. The load was kept going only as long as 24 GB of disk allowed. [scale.md](../docs/scale.md) has the commands.
+so we gave up looking for quiet hosts after replacing one machine. The load was kept going only as long as 24 GB of disk allowed. It all took 128 core-hours. [scale.md](../docs/scale.md) has the commands.
 
 ## A real build among others
 
@@ -61,14 +61,16 @@ A shorter `failure_timeout` would bring the stall down, and we left it: at today
 | 1,500,000 for 300 s | 1,498,000 | 0.62; 1.9 | 194 | 47 | 3.8 to 4.6; 2.3 to 3.0; 0.3 to 1.3 |
 | 1,200,000 for 300 s | 1,197,000 | 0.44; 2.2 | 131 | 49 | 3.8 to 4.5; 2.3 to 2.9; 0.2 to 1.3 |
 | 800,000 for 300 s | 799,000 | 0.14; 0.24 | 0 | 3.5 | 3.2 to 3.9; 1.9 to 2.5; 0.1 to 1.2 |
+| 1,000,000 for 300 s | 999,000 | 0.18; 1.6 | 50 | 26 | 2.9 to 4.0; 1.8 to 2.5; 0.2 to 2.5 |
 
-Those four shared one store. [Release 0.3](scale-runs.md#release-03) confirmed about 1,500,000 of 2,000,000, and had a backlog of 2.6 s at 1,100,000, but on other machines, so the two do not compare.
+The first four shared one store. The last had a new one, and its clients dialled at once, and were in after 8.5 to 12 s. Its one backlog began when the servers of one group kept taking each other for silent,
+and had gone 90 s into the run. [Release 0.3](scale-runs.md#release-03) confirmed about 1,500,000 of 2,000,000, and had a backlog of 2.6 s at 1,100,000, but on other machines, so the two do not compare.
 
 **We had expected processors to be the limit, as they were then.** But an operation cost 23 µs at the highest rate, so 2,000,000 a second would take 3.1 of each server's eight cores, and no sequencer's thread was over 52% busy.
 In ten seconds at 1,200,000 the tunnel's one thread was 63 to 85% busy on every server. A roll call took 5 to 7 ms in two groups, and 14 to 56 in the other three, and a batch's whole stay 36 to 129 ms.
 Hosts stole up to half of a machine of clients too, and that machine's clients then fell furthest behind.
 
 A slow round trip becomes a backlog because one batch in seven fails, and takes those behind it along. So a client passes about seven batches in a round trip, and needs 6 a second at 1,200,000.
-That is why single clients waited for 49 s while the whole was only 2 s behind.
+We think that this is why single clients waited for 49 s while the whole was only 2 s behind.
 
 **The floor** by processors alone is over 2,000,000. We could not show it: that needs a network that is not a thread on the same machine. Fewer packets would help on these machines, as by packing the answers to checks between volumes, and was not built.
