@@ -10,7 +10,7 @@
 **The answers.** 200 builds fit three servers, but 100 fill a volume's sequencer. Fifteen servers held 800,000 a second, and kept up with 1,500,000 only on average. A kill missed its bars. No answer was wrong.
 
 All runs are of `ceab3854`, on virtual machines of 8 cores (AMD EPYC), and none is left out. *Steal* is the part of the processor time that a machine asked for which its host withheld. It changed from minute to minute,
-so we gave up looking for quiet hosts after replacing one machine. The load was kept going only as long as 24 GB of disk allowed. It all took 128 core-hours. [scale.md](../docs/scale.md) has the commands.
+so we gave up looking for quiet hosts after replacing one machine. The load was kept going only as long as 24 GB of disk allowed. It all took 129 core-hours. [scale.md](../docs/scale.md) has the commands.
 
 ## A real build among others
 
