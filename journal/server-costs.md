@@ -117,6 +117,27 @@ Committing each blob as soon as it is saved was not built: under builds it would
 **Small messages.** zstd took 17 µs to make 296 bytes into 199, for most answers to the load's fetches. A verdict has 248 bytes, just under the old threshold of 256, and larger numbers push it over.
 The threshold is now 512. By those counts it saves 0.2 to 0.3 µs an operation, which no run can tell from noise. In the profile that was left, the largest function had 2.6%: the write buffer's insert.
 
+## Release 0.4.0
+
+`604f9e9e` against `989d9ddd`, in three alternating runs on a quiet machine of 32 cores (AMD EPYC). Processors waited 63, 18 and 5 s for their host with the old servers, and 25, 11 and 11 s with the new. Every answer was right.
+The builds are `builds_at_once.py --builds 32 --build-time 0s --full 100 --cold 0 --time 10s --rtt 20ms --threads 8 --holds`. Without holds, earlier commits of this release made 8.1 to 9.2 a second, or 4.3 times as many as `989d9ddd`. That was not timed again.
+
+| | `989d9ddd` | `604f9e9e` |
+|---|---|---|
+| Builds a second | 1.21, 1.12, 1.18 | 7.70, 7.75, 7.46 |
+| Seconds for a build: all servers | 3.19, 3.49, 3.46 | 0.69, 0.68, 0.70 |
+| The sequencer's thread | 0.817, 0.863, 0.824 | 0.128, 0.127, 0.132 |
+| The acceptance check's real build: all servers | 0.0216, 0.0201, 0.0165 | 0.0114, 0.0126, cut short by our time limit |
+| Its busiest thread | 0.0084, 0.0072, 0.0073 | 0.0018, 0.0020, cut short |
+| The small load, µs an operation | 42.5, 41.9, 39.9 | 25.0, 24.1, 24.9 |
+| Its median batch, ms | 78.7, 75.7, 74.2 | 80.3, 78.7, 78.7 |
+| A lone `mkdir`, ms of processor time | 4.34, 4.56, 4.25 | 3.95, 4.04, 4.55 |
+| Seconds for a GB | 22.8, 20.8, 21.3 | 15.4, 14.8, 15.0 |
+| MB/s | 231, 282, 270 | 336, 358, 352 |
+
+The check's figure for all servers is noisy, since it subtracts their idling: single builds of the new servers cost from 0.5 to 1.9 s. The old servers also did better here than the 0.032 from which the bar was set.
+The third run's two finished builds cost the busiest thread 0.23 and 0.20 s, or 0.0023 and 0.0020, so that bar is met only just. The median batch is back from 88 ms, but is still some 3 ms above the old servers'. A lone commit has gained nothing that these runs can show.
+
 ## What gained nothing
 
 | Tried | Result |
