@@ -43,8 +43,9 @@ void note_outside_member(int epoll) {
 }
 
 // Forgets those that have been closed, and gives the kernel those of this set that have turned
-// real.
+// real. Only a clone could take back that, or what the caller goes on to change.
 long tidy(int epoll) {
+  AHEAD_PASS(await_verdict());
   for (size_t i = interests().size(); i-- > 0;) {
     Interest& interest = interests()[i];
     const Descriptor& end = descriptor(interest.fd);
