@@ -131,15 +131,16 @@ std::string_view remedy_for_place(std::string_view reason, const Waits::Reason& 
 }  // namespace
 
 std::string remedy_for(std::string_view reason) {
-  const Waits::Reason& subject = job().statistics.waits[reason];
-  if (reason == kWithoutCheckpoint) return explain_obstacle(subject);
+  // A job that does not run ahead has no job(). Its one reason is among kRemedies.
+  const auto subject = [&]() -> const Waits::Reason& { return job().statistics.waits[reason]; };
+  if (reason == kWithoutCheckpoint) return explain_obstacle(subject());
   const auto has = [&](std::string_view word) {
     return !word.empty() && reason.find(word) != reason.npos;
   };
   for (const Remedy& remedy : kRemedies) {
     if (std::ranges::any_of(remedy.words, has)) return std::string(remedy.text);
   }
-  return std::string(remedy_for_place(reason, subject));
+  return std::string(remedy_for_place(reason, subject()));
 }
 
 }  // namespace ahead::run

@@ -37,6 +37,12 @@ def test_a_stalled_job_says_why_under_wait_too(lab):
     job.finish()
 
 
+@pytest.mark.parametrize("status", [0, 7])
+def test_a_job_that_waits_is_explained_and_keeps_its_status(lab, status):
+    job = lab.client("client").start(f"echo saved >file; exit {status}", "--wait", "--explain").finish(status=status)
+    assert "for --wait\nahead: (leave out --wait)\n" in job.errors
+
+
 def test_a_rollback_is_blamed_on_a_file_and_its_writer(lab):
     trace = lab.scratch / "trace.json"
     job = Stale(lab, f"{PAUSE}; cat header header calm", "--explain", "--trace", trace).heal()
