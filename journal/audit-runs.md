@@ -484,6 +484,63 @@ Three older planted bugs no longer fitted the source. One is replaced by the fir
 
 **Still without a trial:** P349, P352, P353, P410, reserved room (P414), semaphores against outsiders (P361), and what a client's power cut does to its cache.
 
+## The checks before 0.4.0
+
+Somebody who wrote none of the product ran these on new seeds. Up to four labs shared eight cores, at a load of 70 to 330 on 32. So each run did less than it would alone, and its jobs met more faults.
+None showed a lost write, a wrong answer, a leak or a hang, and every closing passed. **Five runs broke a promise: P5 in three, P13 and P36 in one, and P342 in one.** A sixth failed by its recorder's fault.
+`d34a08ec` is `1a94a858` with the fix of `--explain`, and has no other change of code.
+
+| Run | Seed | Source | Load | Operations | Faults | Result |
+|---|--:|---|---|--:|--:|---|
+| `history --harsh` | 8101 | `1a94a858` | 7 minutes | 60,265 | 341 | **P5:** 4 of 16 bystanders |
+| `history --sites`, with a scratch volume | 8102 | The same | 5.4 minutes, 5 promotions, 2 drills | 12,668 | 12 | **P342:** three jobs were ended |
+| `audit --groups 2` | 8103 | The same | 5 minutes | 1,731 | 217 | Held |
+| The recorder of long-lived, busy files, which is not in this tree | 8104 | The same | 3 minutes | 11,362 | 125 | **Ten findings** |
+| `history --trials full` | 8105 | The same | 1.5 minutes, 238 refused writes | 850 | 75 | Held |
+| `audit differential --restarts` | 8106 | The same | 150 s, 17 comparisons | 6,205 | 168 | Held |
+| `history --trials asleep` | 8107 | The same | 2 minutes, asleep three times | 137 | 95 | Held |
+| `audit --servers 1` | 8108 | The same | 100 s | 2,049 | 76 | Held |
+| `history --sites change broken_change`, without a scratch volume | 8109 | The same | 1.8 minutes, 7 promotions | 8,301 | 7 | Held |
+| `history --harsh` | 8201 | `d34a08ec` | 4 minutes | 41,037 | 224 | **P5:** 2 of 12 bystanders |
+| `history --sites`, with a scratch volume | 8202 | The same | 3 minutes, 4 promotions, none of them planned | 7,073 | 6 | Held |
+| `history --trials full` | 8203 | The same | 1 minute, 72 refused writes | 340 | 37 | Held |
+| `audit --groups 2` | 8204 | The same | 150 s | 1,395 | 107 | Held |
+| `audit differential` | 8205 | The same | 45 s, 11 comparisons | 4,104 | 15 | Held |
+| The recorder of busy files | 8206 | The same | 2 minutes | 9,328 | 84 | **One finding** |
+| `audit differential --restarts` | 8207 | The same | 60 s, 7 comparisons | 2,824 | 87 | Held |
+| `history --trials bystander`: links cut and slowed, daemons paused, caches deleted | 8211 | The same | 1.5 minutes | 22,750 | 48 | Held: 131 bystanders |
+| The same, with only `kill_daemon stop_daemon old_cache` | 8213 | The same | 1.5 minutes | 23,104 | 55 | **P5:** 4 of 125 bystanders |
+
+| Promises | Finding | Seed | Cause |
+|---|---|---|---|
+| P13, P36 | Nine jobs under `--wait --explain` died of `SIGSEGV` as they ended | 8104 | [A bug that was in no release](bugs/explain-crashed-in-a-job-that-waits.md), now **mended** |
+| P16 | A job ended with 125 and "the client daemon has stopped", before its first step, as its daemon was killed | 8104 | Very likely it was still connecting, since it gave no account. That recorder excuses a job that cannot start, but not in these words. Not reproduced |
+| P1, P2 | A file was empty with no writer at work | 8206 | That recorder's fault. A replay of its dice shows that a writer had begun `open` with `O_TRUNC` 0.15 s before the file's time. Its daemon was paused, and a signal then ended the step before it counted as a write. By hand, six such opens all succeeded, and none gave `EINTR` |
+| P342 | At two planned changes, clients started afresh | 8102 | By the symptom scratch1, which is **open**. Both were connected to the scratch volume, and seed 8109 held without one. The log does not name the volume |
+| P5 | Four bystanders went back at a look at their own unsaved edit, after a move, a partition, or a pause or restart of servers | 8101 (trials 11 and 123), 8201 (11 and 234) | By the message and the time known22, which is **open**. Some also met a restart of their daemon. Not reproduced one by one |
+| P5 | Two went back since "a file read after an effect on local disk was changed" | 8101 (163 and 280) | **Not traced:** that message names no file. The first had looked at its own edit before all servers were killed, which fits known22. The second's daemon had returned with an old cache 1.4 s before, so its guess may have been wrong |
+| P5 | Two went back after their daemon had been killed three times | 8213 (91 and 92) | By the times, the known issue of a daemon that is replaced twice, which is **open**. Trial 91 also went back after the first kill, with the message above, and that is **not traced** |
+| P5 | One went back since "a background process lost its daemon" | 8213 (80) | By the message down10, which is **open** |
+| P5 | One went back 3 s after a single restart, since its own file with extended attributes "was changed" | 8213 (36) | **Not traced.** It is the third such [sighting](sightings.md) |
+
+So every needless rollback came in a job that met a new sequencer or a new daemon. Without either there was none in 131.
+
+**The three failures at scale,** once each, at `d34a08ec`. The first two ran alone on the eight cores, while other work kept the machine's load at 70 to 90.
+
+| Check | Result |
+|---|---|
+| The storm (P7) | 300 readers started again within 146 ms of each other, and 5,000 others were untouched |
+| 2,400 clients offer 200,000 operations a second for 20 s (P8) | 198,600 a second, and every answer was right. But 99% took up to 1.3 s, since the load shared those cores with three servers |
+| The same, and all servers pause for 3 s | Every answer was right, and the sequencer used at most 912 MiB. **The backlog lasted 14 s beyond the load,** and the slowest batch took 21 s |
+| The same, and the sequencer is killed | Every answer was right, and the stall was 0.75 s. **The backlog lasted 9 s beyond the load.** These cores had nothing to spare |
+| A cap of 32 MiB in a pause of 3 s (P9) | The black-box check held, but its job wrote nothing during the pause, so that says little. A job that began to write in the pause stopped at a peak of 32.2 MiB, within the one write that B14 allows. All its 600 files were right |
+| The five other black-box checks, without leases | All held. The loss of the sequencer stalled output for 0.56 s |
+
+**Not run:** `--upgrade-from`, `--crowded`, the local-disk trials, the planted bugs, ten times the load, and anything on separate machines.
+
+**What the recorders cover.** Of the 216 promises in the list, 107 name a trial of `./dev history`, and four more name the audit. We read that from the list and the checkers.
+No finding can name 18 of the 107: P46, P49, P54, P55, P59, P61, P64, P65, P67, P77, P84, P85, P113, P208, P233, P292, P346 and P350. A breach of one shows only if it also breaks another promise, or the closing.
+
 ## Results with volumes, leases and private objects
 
 An independent audit ran on eight separate machines: two groups of three servers, a machine 60 ms from them, and one beside
