@@ -3,6 +3,7 @@ import contextlib
 import os
 import resource
 import socket
+import subprocess
 import time
 
 import pytest
@@ -73,9 +74,11 @@ def test_work_waits_while_no_server_has_a_descriptor_and_then_goes_on(lab, serve
     ann.plain("echo >first")
     pids = [lab.pid(f"server-{number + 1}") for number in range(servers)]
     limits = [resource.prlimit(pid, resource.RLIMIT_NOFILE) for pid in pids]
+    # Even entering the share may have to wait for such a server, so the writer enters first.
+    writer = ann.start_plain("read; head -c 150M /dev/urandom >large; stat -c %s large", stdin=subprocess.PIPE)
     for pid, (_, hard) in zip(pids, limits):
         resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, hard))
-    writer = ann.start_plain("head -c 150M /dev/urandom >large; stat -c %s large")
+    writer.tell()
     assert within(30, lambda: any("waits for some to close" in text for text in lab.logs().values()))
     time.sleep(3)
     for pid, limit in zip(pids, limits):
