@@ -1,5 +1,6 @@
 """Runs a random family of processes under wrong guesses, and then what it kept on local disk alone. They must agree."""
 import contextlib
+import errno
 import itertools
 import os
 import re
@@ -16,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from math import inf
 from random import Random
 
-from harness import Lab, local
+from harness import Lab, eventually, local
 
 from .faults import ClientFaults, LinkFaults, ServerFaults
 from .programs.identities import identities
@@ -65,10 +66,21 @@ class Outsider(socketserver.StreamRequestHandler):
             with socket.create_connection(("127.0.0.1", int(folder))) as line:
                 line.sendall(b"from outside")
                 return self.wfile.write(b"%d" % line.getsockname()[1])
+        self.wfile.write(eventually(lambda: self._describe(folder)).encode())
+
+    @staticmethod
+    def _describe(folder):
+        """None while the daemon is down, when a guarded $TMPDIR gives ELOOP (P126)."""
         on_share = re.sub(r"/lab/office\d+/", "/lab/centre/", folder)
-        found = comparable(on_share, *["board", ".db"] * ("/share" in folder or on_share != folder))
+        try:
+            found = comparable(on_share, *["board", ".db"] * ("/share" in folder or on_share != folder))
+            links = identities(on_share)
+        except OSError as error:
+            if error.errno != errno.ELOOP:
+                raise
+            return None
         files = sorted((name[-9:], mode, zlib.crc32(content.encode())) for name, (mode, content) in found.items())
-        self.wfile.write(f"{files}\n{identities(on_share)}".encode())
+        return f"{files}\n{links}"
 
 
 class Mailbox:
