@@ -38,9 +38,7 @@ None of these has a test. The bugs that we can show are in [the known issues](..
 - Once, on overloaded cores, an audit of two groups ended with servers that were not all back within 120 s.
 - Once, at a load of 250 and with process ids nearly used up, a job's `fchmod` of an inherited file gave `ENOTCONN` after its daemon was killed and started again (`test_a_change_waits_while_there_is_no_daemon`). It passed in 143 further runs.
 - Once in some 640 promotions, a standby's first server fell silent just after it was promoted: see [the standby](standby.md#seen-once).
-- A group that is down costs a backup 2 s for each of its volumes.
+- A group that is down costs a backup 2 s for each `--parallel` of its volumes.
 - With `sweep_every = "1s"` and `awake_volumes = 4`, 26 new volumes were not all asleep at once within a minute, in two of three tries.
-- `simulate-job 8102958` at `17a7b331`, one of 3,000 seeds, ends with "the search gave up". An `fstat` by a committed process there [counts a sibling's held append as later](waits-for-local-times.md), which the search tries too late. With that one call's hint moved earlier, it explains the run.
 - Three times in 346 trials, within 3 s of its daemon's return, a bystander went back since its own file with extended attributes "was changed" by its own user. A `getxattr` that falls back on the mount may count as a colleague's read.
 - Three times, just after a new daemon or sequencer, a bystander went back since "a file read after an effect on local disk was changed". That names no file, and [was not traced](audit-runs.md#the-checks-before-040).
-- `simulate-job 6601823` at `67794f31`, one of 6,000 seeds, also ends with "the search gave up". Its processes append to a local file and read it. It was not traced.

@@ -7,7 +7,7 @@ changed whether its process was committed, showed about seven for each of ccache
 | The wait | Forced? |
 |---|---|
 | ccache's first `stat` of its `tmp`, for what `make` had guessed | Yes |
-| The same, by a committed process, for the names that its siblings hold there | No |
+| The same, by a committed process, for the names that its siblings hold there | Yes, though we first thought not |
 | `cc1`'s `fstat` of its output, after it has guessed its source | Yes, while that is a guess |
 | ccache's `stat` of that output, for `cc1`'s close | No |
 | `fstat` of the new result, after the object has been written to the share | Yes: a true turn |
@@ -28,8 +28,8 @@ The process was then no longer committed, so its rename was held too.
 
 Our first rule let one `fstat` earn two early waits. But bash makes one for its first `echo`, and each script paid for it. It now takes two.
 
-**A `stat` waits only for its own past.** The code already let a committed process take the kernel's answer, but only after it had waited once for everything that was held.
-The argument needs no such wait: what a process has not heard of may count as later. It must have been committed before the kernel was asked.
+**A `stat` that waits only for its own past was wrong, and is gone again.** The figures below still include it. The code already let a committed process take the kernel's answer, but only after it had waited once for everything that was held.
+We thought that the argument needed no such wait: what a process has not heard of may count as later. But [the writer may already have missed something that the caller did](bugs/a-stat-missed-a-siblings-write.md).
 
 **A file that has just been written** cannot be compared until the clock has ticked, so a look at it waited for a round trip. `as` met that at its input, after it had created its object. It now pauses for the 10 ms.
 A folder still waits, since a busy one would have changed again, and the look would be rolled back.

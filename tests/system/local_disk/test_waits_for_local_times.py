@@ -3,6 +3,7 @@ import os
 import subprocess
 from pathlib import Path
 
+import pytest
 from harness import Lab, eventually, local
 from harness.job import Job
 from harness.lab import Client
@@ -24,17 +25,27 @@ def start(lab: Lab, program: str) -> tuple[Client, Job, Path]:
     return client, job, place
 
 
-def test_a_stat_does_not_wait_for_a_name_that_only_a_sibling_holds(lab: Lab) -> None:
-    client, job, place = start(lab, """go = os.open(f"{place}/go", os.O_RDWR)
-os.close(create("first"))
+@pytest.mark.parametrize("channel, has_flag, raise_flag", [
+    ("heard, told = os.pipe()", "select.select([heard], [], [], 0)[0]", 'os.write(told, b"x")'),
+    ("shared = mmap.mmap(-1, 1)", "shared[0]", "shared[0] = 1"),
+    ("signal.pthread_sigmask(signal.SIG_BLOCK, [10])", "signal.sigpending()", "os.kill(os.getppid(), 10)"),
+], ids=["pipe", "memory", "signal"])
+def test_a_stat_shows_the_write_of_a_process_that_then_missed_the_callers_flag(
+        lab: Lab, channel: str, has_flag: str, raise_flag: str) -> None:
+    """Each raises a flag and then looks for the other's, so they cannot both miss it."""
+    client, job, place = start(lab, f"""import mmap, select, signal
+{channel}
+go, file = os.open(place + "/go", os.O_RDWR), create("file")
 if os.fork() == 0:
-    os.read(go, 1), os.stat(place), os.mkdir(f"{place}/asked"), os._exit(0)
-print("ready"), input(), os.mkdir("mine"), create("held"), os.wait()""")
+    os.read(go, 1)
+    {raise_flag}
+    os._exit(os.stat(place + "/file").st_size)
+print("ready"), input(), os.mkdir("mine"), os.write(file, b"x")
+print(bool({has_flag}) or os.wait()[1] != 0)""")
     await_rest(job), client.link("--cut"), job.tell(), await_rest(job)
     (place / "go").write_text("x")
-    eventually((place / "asked").exists, 30)
-    assert not (place / "held").exists()
-    client.link("--heal"), job.finish()
+    await_rest(job), client.link("--heal")
+    assert job.finish().output == "True\n"
 
 
 def test_a_stat_has_the_time_of_a_name_that_it_has_heard_of(lab: Lab) -> None:

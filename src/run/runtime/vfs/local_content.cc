@@ -313,15 +313,13 @@ long await_real_times(Target& target, bool& is_settled) {
   if (const JobLock lock; const Overlay::Node* node = job().overlay.find(local_ino(id)))
     last = node->last_change;
   if (last == 0) return 0;
-  // All that the process follows from was real before the kernel was asked, so what others still
-  // hold may count as later. Parallel compilers always hold some name in /tmp or in their cache.
-  if (!target.held && !target.followed_any && is_committed()) return is_settled = true, 0;
+  // What others have held since we waited may count as later, or they could keep us here for ever.
+  // What they held before may not: its maker may have gone on to miss something that we have done.
+  if (thread().has_waited_for_times && !target.held && is_committed()) return is_settled = true, 0;
   // So may a file that they put in its place, which another walk would come to depend on.
   const bool is_replaced = thread().has_waited_for_times && target.held;
   const FileId folder = is_replaced ? id_of_folder_of(target) : FileId{};
-  // A path that leads through the share is guessed anew on each try, so then they must be made too.
-  const bool awaits_others = target.held || thread().has_waited_for_times;
-  AHEAD_PASS(wait_until_committed(kTimesOfHeldFile, awaits_others ? last : 0));
+  AHEAD_PASS(wait_until_committed(kTimesOfHeldFile, last));
   if (is_replaced && take_real_status(target, folder)) return is_settled = true, 0;
   thread().has_waited_for_times = true;
   return kRestart;
