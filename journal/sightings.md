@@ -10,7 +10,8 @@ None of these has a test. The bugs that we can show are in [the known issues](..
 - Once, a `splice` waited 15 s after a process that shared its file was killed in a long write.
 - `simulate-job` runs out of time in its search for an order that explains seeds 42066302 and 460022203. The first run looks legal, but neither is proved so.
 - Once in 566 comparisons under faults and `--chaos`, a job was granted a shared byte-range lock that local disk refused. The cause is not known.
-- Once, at a load of 50, `test_a_read_of_a_file_whose_writes_have_been_made_while_its_new_name_is_held` had one process rolled back, with the right answer. It passed 192 further runs, and 1,440 rounds with random pauses. A restamp of its copies would explain it.
+- Once, at a load of 50, `test_a_read_of_a_file_whose_writes_have_been_made_while_its_new_name_is_held` had one process rolled back, with the right answer. It passed 252 further runs, and about 5,000 rounds with random pauses, some while its supervisor, daemon or server was stalled.
+  Any other program that lists its directory through the mount gives just that symptom, in release 0.3.0 too: a copy is restamped after `cat` has seen its time. A walk of `/tmp` would do, but none is known to have run.
 - Once, a process that had guessed right was rolled back while volumes moved and daemons were paused. It may be a further case of the needless rollbacks above.
 - On the plain mount, a `stat` that has just found a file's size changed may stand still inside the kernel. Stores to a mapping of what is added meanwhile may then be lost, if the file was not yet open for reading and writing,
   or an `ftruncate` adds it while the `stat` waits for the last page, or a write does before Linux 6.6. That is suspected from reading the kernel. Fifteen tries with a starved `stat` lost nothing, but none is known to have met the window.
