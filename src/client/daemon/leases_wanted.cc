@@ -62,8 +62,9 @@ void Leases::note_if_job_waits(const Batch& batch) {
   for (StepReader reader(batch.steps); const Step* step = reader.next();) {
     const Guess& guess = std::get<Guess>(*step);
     const auto found = volumes_.find(volume_of(guess.ino));
-    if (guess.aspect == Aspect::name && found != volumes_.end() &&
-        !found->second->holder.holds(guess.ino))
+    if (found == volumes_.end() || found->second->holder.holds(guess.ino)) continue;
+    // A stat of the folder counts too: that is when its lease is asked for, and the walk can begin.
+    if (const auto inode = index_.last_known(guess.ino); inode && inode->is_folder())
       waited_for_ = guess.ino;
   }
 }

@@ -99,11 +99,14 @@ def test_a_walk_beyond_the_table_gives_back_the_leases_that_it_has_left_behind(l
     await_leases(office, "stat first/file; ls tree/7/7 tree/99/16999")
 
 
-def test_a_job_that_copies_a_tree_to_local_disk_gets_leases_ahead(lab):
+@pytest.mark.parametrize("is_path_leased", [False, True], ids=["at once", "under a leased path"])
+def test_a_job_that_copies_a_tree_to_local_disk_gets_leases_ahead(lab, is_path_leased):
     """Each mkdir waits for the guesses before it, so the job would pay a round trip for each directory."""
     office, centre = lab.client("office", "20ms"), lab.client("centre")
     centre.run("mkdir tree; cd tree; " + make(600, 'os.mkdir(name), open(name + "/file", "w").write(name)'))
     centre.daemon("stop")
+    if is_path_leased:
+        await_leases(office, "ls tree >/dev/null")
     office.run(f"cp -r $(ls -U tree | sed -n '1,100s|^|tree/|p') {lab.scratch}")
     eventually(lambda: metric(lab, "leased_folders") > 120, 30)
     assert [copy.read_text() == copy.parent.name for copy in lab.scratch.glob("*/file")] == [True] * 100
