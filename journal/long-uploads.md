@@ -34,5 +34,8 @@ has shown the file's time (`send_shown_time_ahead`). A boundary may fall anywher
 
 A boundary costs checkpoints, so there is at most one such boundary unconfirmed, and none in a batch that may yet shrink.
 
+The first test of this looked every second by the clock, for 140 s. But a look in the 40 ms that the creation is on its way rightly costs a rollback, and with the job's start put off by 0.6 to 0.95 s, 2 runs of 6 failed.
+The test now cuts the link early in the content, waits for the name on the server's disk, and then looks every 0.3 s to the end.
+
 **What is left** (upload2). A second file's creation queues behind the first one's content, and a listing meanwhile makes the time that `cp` saw truly wrong. It cannot overtake that content, or a colleague would see changes out of order.
 `cp` could wait instead of guessing, but it has made all its guesses before anybody knows that the link is narrow, and `cp -r` would then take a round trip for each file with nobody looking.

@@ -1,7 +1,6 @@
 """What a job may count on when nobody disturbs it."""
 import os
 import subprocess
-import time
 
 import pytest
 from harness import eventually, local
@@ -11,27 +10,23 @@ from harness.rigs.operator import ends_within
 from harness.stale import await_rest
 
 
-@pytest.mark.lab(leases=True, seconds=600)
-@pytest.mark.parametrize("is_listed", [pytest.param(True, id="listed"), pytest.param(False, id="control")])
-def test_a_look_every_few_seconds_does_not_roll_back_an_upload_over_a_narrow_link(lab, is_listed):
-    """P5: a wrong guess undoes nothing else. The known issues excuse only a colleague who polls "without a pause".
+@pytest.mark.lab(leases=True)
+@trigger("listed")
+def test_looks_after_a_files_creation_do_not_roll_back_its_upload_over_a_narrow_link(lab, case):
+    """P5: a wrong guess undoes nothing else.
 
-    A job copies 7 MB from local disk over 4 Mbit/s, and a colleague runs `ls` in that folder every 3 s. `cp` has seen the
-    time of its new file, which is restamped if the colleague looks before the creation arrives.
-    So the creation must not wait for the content."""
-    colleague = lab.client("colleague")
-    me = lab.client("me", rtt="80ms", mbit=4)
-    time.sleep(1)
-    # A try gets through if it happens to fit between two looks, so they come closer after the first copy.
-    for pause in (3, *[1] * 8) if is_listed else (3,):
-        local("head -c 7000000 /dev/urandom >result", lab.scratch)
-        job = me.start(f"cp {lab.scratch}/result result.$$")
-        for _ in range(108 // pause):
-            if ends_within(job, pause):
-                break
-            if is_listed:
-                os.listdir(colleague.mount)
-        assert job.finish(timeout=5).stats["rollbacks"] == 0, f"{me.wire_bytes()[0]} bytes sent, with a look every {pause} s"
+    A job copies 7 MB from local disk over 4 Mbit/s, and a colleague keeps listing that folder. `cp` has seen the time of its new
+    file, which is restamped if the colleague looks before the creation arrives. So the creation must not wait for the content."""
+    colleague, me = lab.client("colleague"), lab.client("me", rtt="80ms", mbit=4)
+    local("head -c 7000000 /dev/urandom >result", lab.scratch)
+    job = me.start(f"cp {lab.scratch}/result uploaded-result", "--explain")
+    eventually(lambda: me.wire_bytes()[0] > 100_000), me.link("--cut-up")  # far short of a batch of content
+    eventually(lambda: lab.on_server_disk("uploaded-result"), 30)  # which is no look
+    me.link("--heal")
+    while not ends_within(job, 0.3):
+        if case == "listed":
+            assert os.listdir(colleague.mount) == ["uploaded-result"]
+    assert job.finish().stats["rollbacks"] == 0, job.errors
 
 
 @pytest.mark.known_bug("upload2", controls=["control"])
@@ -40,11 +35,11 @@ def test_a_look_does_not_roll_back_the_copy_of_a_second_file_over_a_narrow_link(
     """P5. The second file's creation waits for seconds behind the first one's content, and `cp` has seen its time."""
     colleague, me = lab.client("colleague"), lab.client("me", rtt="80ms", mbit=4)
     local("head -c 2000000 /dev/urandom >first; echo >second", lab.scratch)
-    job = me.start(f"cp {lab.scratch}/first {lab.scratch}/second .")
+    job = me.start(f"cp {lab.scratch}/first {lab.scratch}/second .", "--explain")
     eventually(lambda: me.wire_bytes()[0] > 500_000)
     if case == "listed":
         os.listdir(colleague.mount)
-    assert job.finish().stats["rollbacks"] == 0
+    assert job.finish().stats["rollbacks"] == 0, job.errors
 
 
 @pytest.mark.lab(leases=True)
