@@ -39,3 +39,6 @@ The test now cuts the link early in the content, waits for the name on the serve
 
 **What is left** (upload2). A second file's creation queues behind the first one's content, and a listing meanwhile makes the time that `cp` saw truly wrong. It cannot overtake that content, or a colleague would see changes out of order.
 `cp` could wait instead of guessing, but it has made all its guesses before anybody knows that the link is narrow, and `cp -r` would then take a round trip for each file with nobody looking.
+
+The control of that test failed once in about 90 runs, and its message was lost. Over 500 more runs did not repeat it, with random stalls, pauses of each program, and sizes around the batch's expiry. It now prints what `--explain` says.
+They showed that its 2 MB travel as one batch, which expires just before it arrives and is sent twice (upload1): 60 runs of 60, and 3 of 6 before the creation went ahead. That costs no rollback.
