@@ -113,6 +113,12 @@ It has since got drills and a scratch volume: see [its runs](audit-runs.md#trial
 
 It also showed that a lock of a client that starts afresh blocks others for a whole `lock_lease`, as after a crash. That is left.
 
+## A rehearsal from the guide alone
+
+Somebody who had not written the standby ran the guide's commands once, in a lab with three servers at each site and 30 ms between them: the drill, and then the rehearsal there and back. Every command succeeded as written.
+The drill's copy passed `fsck`; no client mounted it. After the loss of the main site, the promotion took 1 s, and the old site followed 7 s later. `lost` named the one lost append, and the old site's export had its bytes.
+The change back took 1 s and kept a line that had been written at the second site. The client followed both promotions by itself.
+
 ## What is not built
 
 [The way back, drills and scratch volumes](old-site-returns.md) have an entry of their own.
