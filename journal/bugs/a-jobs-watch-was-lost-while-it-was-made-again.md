@@ -27,3 +27,7 @@ whose daemon was restarted at least as often, and `IN_IGNORED` always is.
 The mended trial then found that a job's `inotify_add_watch` gave `ECONNABORTED` if the daemon was killed during it (seed 1506, with only the daemon's faults). That call had been left out of
 [the rule for a dead mount](../never-guess-a-dead-mount.md#the-rule), and now follows it. Its test is `test_a_job_that_is_adding_a_watch_outlasts_its_daemon`.
 With that fix, the same three minutes held: 20 trials, 184 faults and 13 overflows.
+
+Counting only the kernel's part had moved the wait for the supervisor behind `wait_until_committed()`, where a thread keeps its process's lock. So one thread's call on a watch stopped all the others, for as long as an outage.
+If another thread was in a counted call, it and the supervisor waited for each other for 10 s at each restart. Three threads that added and removed watches through 22 restarts hung in 7 runs of 8.
+The wait comes first again, and a move that begins later starts the call over. Its test is `test_a_thread_that_waits_for_its_watches_to_be_made_again_stops_no_other`.

@@ -1,8 +1,9 @@
 """An inotify watch on the share hears what colleagues and jobs have saved, on the mount and in a job."""
 import os
+import subprocess
 
 import pytest
-from harness import Client, Job, Lab, eventually, local
+from harness import Client, Job, Lab, ahead, eventually, local
 from harness.rigs import host_kernel as host_kernel_rig
 from harness.rigs.callers import python
 from harness.rigs.host import ALICE, EVE, Login, session
@@ -153,6 +154,29 @@ def test_a_jobs_watch_outlasts_an_outage_in_which_it_cannot_be_made_again(lab):
     eventually(lambda: "gave up after" in lab.logs()["office"])
     office.link("--heal"), office.link("--rtt", "1ms")
     assert job.read_line().strip() == OVERFLOW
+
+
+@pytest.mark.parametrize("call", ["inotify_add_watch(events, b'/usr', 1)", "inotify_rm_watch(events, 2)"], ids=["add", "remove"])
+def test_a_thread_that_waits_for_its_watches_to_be_made_again_stops_no_other(lab, call):
+    """P24"""
+    office = lab.client("office", "1ms", settings=["read_leases = false"])
+    office.plain(f"mkdir -p {DEEP}")
+    job = office.start(python(lab, f"""
+        libc = ctypes.CDLL(None)
+        events = libc.inotify_init()
+        print(*(libc.inotify_add_watch(events, path, {CREATE}) for path in (b"{DEEP}", b"/usr"))), input()
+        threading.Thread(target=lambda: print("call:", libc.{call})).start()
+        print(input())"""), stdin=subprocess.PIPE)
+    assert job.read_line() == "1 2\n"
+    office.daemon("stop"), office.link("--rtt", "1s"), office.daemon("start")
+    eventually(lambda: "deep" in ahead(f"status {office.mount}").output)  # The supervisor's search is among the slow calls.
+    office.link("--cut"), job.tell()
+    eventually(lambda: "for the client daemon" in ahead(f"status {office.mount}", status=None).output)
+    job.tell("goes on\n")
+    assert job.read_line() == "goes on\n"
+    office.link("--heal"), office.link("--rtt", "1ms")
+    assert job.read_line() == f"call: {2 if 'add' in call else 0}\n"
+    job.finish()
 
 
 def test_a_jobs_watches_outlast_rollbacks_while_they_are_made_again(lab):

@@ -127,6 +127,7 @@ long await_moves_of_watches() {
 long call_with_moved_watches(const SyscallArgs& call, long (*make_call)(const SyscallArgs&)) {
   if (call.number == SYS_inotify_add_watch) return shown_watch(static_cast<int>(make_call(call)));
   if (call.number == SYS_inotify_rm_watch) {
+    AHEAD_PASS(await_moves_of_watches());
     AHEAD_PASS(wait_until_committed("inotify_rm_watch"));
     return call_between_moves([&] { return remove_watch(call, make_call); });
   }

@@ -416,6 +416,7 @@ long sys_watch(const SyscallArgs& call) {
   const long* a = call.arguments;
   const bool is_inotify = call.number == SYS_inotify_add_watch;
   const bool follows = !(is_inotify ? a[2] & IN_DONT_FOLLOW : a[1] & FAN_MARK_DONT_FOLLOW);
+  AHEAD_PASS(await_moves_of_watches());
   Target target;
   const long found =
       find(is_inotify ? AT_FDCWD : static_cast<int>(a[3]),
