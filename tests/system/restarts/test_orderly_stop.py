@@ -57,13 +57,12 @@ def is_saved(client, name):
 
 
 def test_a_daemon_that_has_been_paused_stops_without_waiting_for_a_jobs_change_to_expire(lab):
-    """P47. After verdicts that took 7 s and 15 s, the next change has over 30 s to arrive, which is as long as the lab waits."""
-    office, centre = lab.client("office", rtt="1s"), lab.client("centre")
-    job = office.start("for name in 7 15 second; do echo; read; mkdir $name; done; echo saved", stdin=subprocess.PIPE)
-    for seconds in 7, 15:
-        job.read_line(), job.tell()
-        eventually(lambda: is_saved(centre, str(seconds)))
-        office.daemon("pause"), time.sleep(seconds), office.daemon("resume")
+    """P47. After a verdict that took 15 s on this link, the next change has 38 s to arrive. The lab waits only 30 s."""
+    office, centre = lab.client("office", rtt="2s"), lab.client("centre")
+    job = office.start("echo; read; mkdir first; echo; read; mkdir second; echo saved", stdin=subprocess.PIPE)
+    job.read_line(), job.tell()
+    eventually(lambda: is_saved(centre, "first"))
+    office.daemon("pause"), time.sleep(15), office.daemon("resume")
     job.read_line(), job.tell()
     eventually(lambda: is_saved(centre, "second"))
     office.daemon("stop"), office.link("--rtt", "0ms"), office.daemon("start")
