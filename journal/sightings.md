@@ -43,3 +43,4 @@ None of these has a test. The bugs that we can show are in [the known issues](..
 - With `sweep_every = "1s"` and `awake_volumes = 4`, 26 new volumes were not all asleep at once within a minute, in two of three tries.
 - Three times in 346 trials, within 3 s of its daemon's return, a bystander went back since its own file with extended attributes "was changed" by its own user. A `getxattr` that falls back on the mount may count as a colleague's read.
 - Three times, just after a new daemon or sequencer, a bystander went back since "a file read after an effect on local disk was changed". That names no file, and [was not traced](audit-runs.md#the-checks-before-040).
+- After a restart of the daemon, moving a job's watch on a directory 30 levels deep took 1.4 s over 60 ms, and had not ended after 130 s over 300 ms. Each level's search walks its whole path, which without leases would be some 450 round trips. That was not traced.
