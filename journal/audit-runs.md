@@ -541,6 +541,51 @@ So every needless rollback came in a job that met a new sequencer or a new daemo
 **What the recorders cover.** Of the 216 promises in the list, 107 name a trial of `./dev history`, and four more name the audit. We read that from the list and the checkers.
 No finding can name 18 of the 107: P46, P49, P54, P55, P59, P61, P64, P65, P67, P77, P84, P85, P113, P208, P233, P292, P346 and P350. A breach of one shows only if it also breaks another promise, or the closing.
 
+### After the last fixes, at `77249ba7`
+
+These repeat the checks on new seeds, again apart from the authors of the code. Up to seven labs shared 16 cores, at a load of 50 to 180 on 32.
+None showed a lost write, a wrong answer of the product's, a leak or a hang, and every closing passed. **Three runs broke a promise: P5 in two, and P342 in one.** Two more failed by the way they were started, the second on purpose.
+
+| Run | Seed | Load | Operations | Faults | Result |
+|---|--:|---|--:|--:|---|
+| `history --harsh` | 5951871 | 4 minutes | 62,204 | 280 | **P5:** 3 of 19 bystanders |
+| `history --sites`, with a scratch volume | 5951872 | 4 minutes, 6 promotions, 1 drill | 13,389 | 10 | **P16, P342, P344:** one job was ended |
+| `history --trials full` | 5951873 | 1 minute, 87 writes to full disks | 680 | 49 | Held |
+| `audit --groups 2` | 5951874 | 150 s | 1,846 | 131 | Held |
+| `audit differential` | 5951875 | 45 s, 10 comparisons | 4,045 | 13 | Held |
+| The recorder of busy files | 5951876 | 2 minutes | 15,001 | 91 | **Seven findings** |
+| `audit differential --restarts` | 5951877 | 60 s, 10 comparisons | 3,156 | 97 | Held |
+| `history --upgrade-from`, the programs of `989d9ddd` | 5951881 | 3 minutes; all six servers were upgraded | 37,448 | 187 | **P5:** 1 of 21 bystanders |
+| `audit --crowded` | 5951882 | 3 minutes | 4,493 | 120 | Held |
+| The local-disk trials, on a lab of three with the audit's faults of servers and no other load | 5951883, of the faults only | 3 minutes | 1,430 trials, 11,568 sights | 26 | Held |
+| The recorder of busy files, on shells and the mount, with `SIGTERM`s, slow links and killed sequencers. `SIGHUP` has its default | 5951884 | 50 s | 15,120 | 40 | Held |
+| The same, with `SIGHUP` ignored | 5951885 | 50 s | 18,114 | 41 | **Six findings,** as expected |
+
+| Promises | Finding | Seed | Cause |
+|---|---|---|---|
+| P1, P2, P20, P38, P39, P73 | Three writes of two `ahead shell` jobs took effect up to 3 s after `SIGTERM` had ended the shell | 5951876; likewise 5951885 | The check's fault, traced below |
+| P16, P342, P344 | A job ended with 125, since its daemon "has come back with another share, user or history" | 5951872 (run 211) | By the trigger scratch1, which is **open**. The daemon had been connected to the scratch volume, and was down throughout a planned change |
+| P5 | Two went back at a look at their own unsaved edit, just after sequencers had changed | 5951871 (trial 144), 5951881 (53) | By the message and the time known22, which is **open**. The first's daemon had also been paused for 13 s, and the second's killed once. Not reproduced one by one |
+| P5 | One went back since "a background process lost its daemon" | 5951871 (148) | By the message down10, which is **open** |
+| P5 | One went back since its own folder "was changed", 1 s after its daemon had returned with an old cache | 5951871 (424) | **Not traced.** The old cache may have made its guess wrong. It may also be the listed rollback within 3 s of a restart |
+
+In seed 5951881 two more bystanders went back after a kill of their daemon, on a client that kept 0.3.0. The checker did not count those.
+
+**The late writes** looked like a breach of P130. But the runs from 5951871 to 5951883 were started under `nohup`, so the workers inherited an ignored `SIGHUP` and rightly outlived their shell.
+That recorder takes a shell's exit for the end of all its writers. With those two ends put 3 s later, the same record has no finding. The table's last two runs differ in that signal, and only the one that ignores it has findings.
+By hand, twice each, a child made 44 more files after `SIGTERM` had ended `ahead shell` if it ignored `SIGHUP`, and none otherwise. On a bare pseudo-terminal and local disk it made about 50, and none. So do not start that recorder under `nohup`.
+
+| Check, once each | Result |
+|---|---|
+| The storm (P7) | 300 readers started again within 28 ms of each other, and 5,000 others were untouched |
+| 2,400 clients offer 200,000 operations a second for 20 s (P8), alone on eight cores | 199,400 a second, and every answer was right. 99% took up to 0.21 s |
+| The same, and all servers pause for 3 s | Every answer was right, and the sequencer used at most 1,039 MiB. The slowest batch took 6.6 s, and no backlog outlasted the load |
+| The same, and the sequencer is killed | Every answer was right, and the stall was 0.59 s |
+| A cap of 32 MiB in a pause (P9) | The peak was 32.1 MiB, within the one write that B14 allows, and all 600 files were right. The black-box check held, but again wrote nothing in the pause |
+| The five other black-box checks, without leases | All held. The loss of the sequencer stalled output for 0.42 s |
+
+**Not run:** a lone server, `--trials asleep` alone, the planted bugs, ten times the load, and anything on separate machines.
+
 ## Results with volumes, leases and private objects
 
 An independent audit ran on eight separate machines: two groups of three servers, a machine 60 ms from them, and one beside
