@@ -376,7 +376,15 @@ The baseline cannot give a job its own terminal. So these are the acceptance che
 
 ### The peers again
 
-[The manual](../docs/speed.md#beside-nfs-and-cephfs) has the table. AheadFS took 0.93, 0.87 and 0.90 s from an empty cache, 0.90, 0.86 and 0.83 for a full build, and 0.29, 0.26 and 0.25 for none, with its servers on the same six cores.
+`make -s -j6` in about 2,000 files, over 60 ms, in seconds. The peers ran once, on one server, while the machine also compiled at the lowest priority.
+
+| | Local disk, full | From an empty cache | Full | No-op |
+|---|---|---|---|---|
+| `ahead run`, the median | 0.56 | 0.90 | 0.86 | 0.26 |
+| CephFS 16, FUSE client | 0.68 | 149 | 110 | 6.2 |
+| Kernel NFS 4.2, in a guest whose processor is emulated | 17 | 226 | 106 | Not run |
+
+AheadFS took 0.93, 0.87 and 0.90 s from an empty cache, 0.90, 0.86 and 0.83 for a full build, and 0.29, 0.26 and 0.25 for none, with its servers on the same six cores.
 CephFS took 12.5 s right after a colleague's edit, with the right answer, and a writer waited 64 s while a reader was cut off. NFS ran out of the eight minutes that we gave it before its no-op build. MooseFS, sshfs and rclone were not run.
 
 ## After the cures of the known issues
@@ -605,3 +613,260 @@ Two more ran once each, at `b467e440` alone:
 - The acceptance check of the plain mount held. `rm -r` of 50 files took 3.50 s, a cold `grep -r` of 100 directories 0.97, a first `git status` 0.34, a `git commit` 2.51, and `svn status` 1.68.
 
 We did not time a failure under the load of builds, `slow-disk-with-etcd`, or a virtual machine's default settings.
+
+## Release 0.4.0
+
+`2deed0f4` against the previous release, `989d9ddd`, and the baseline, `bba6160`, on one machine of 32 cores that ran nothing else (a virtual one, AMD EPYC), over 60 ms. The later fixes, from `43164f10` on, were not timed.
+The two releases took turns, eight each: the builds in the first, third and fifth, the flows in the second, fourth and sixth, and single runs in the last two. `bba6160` ran at the end of the previous release's turns of builds, and the nine scripts at the end of the new one's.
+The benchmarks were those of `2deed0f4` throughout. Each pair is seconds on the share and on local disk.
+
+**The host was busy for the first six turns.** These are the seconds that the processors together waited for it. Nothing was skipped, and no build, script or flow gave a wrong answer or failed, except by being given up.
+
+| Turn | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| The first of each pair: `989d9ddd`, but the single runs of the flows in turns 7 and 8 | 281 | 207 | 175 | 109 | 188 | 52 | 0.6 | 1.2 |
+| The second: `2deed0f4` | 98 | 296 | 82 | 56 | 62 | 137 | 2.8 | 0.1 |
+
+The builds of `989d9ddd` and `bba6160` had the busier host, even allowing for their longer turns, which favours `2deed0f4`.
+
+### The build of 0.4.0
+
+The acceptance check's `build_speed.py --rounds 1`, without and with `--output terminal`, over 1 Gbit/s with three servers. A virtual machine's defaults are `AHEAD_VM=1`.
+
+|  | From an empty cache | Full | Incremental | No-op | Full, while a colleague edits |
+|---|---|---|---|---|---|
+| `989d9ddd`, `ahead shell` | 8.32/5.51, 5.25/3.79, 6.11/4.20 | 7.28/5.34, 5.11/3.89, 5.63/4.46 | 3.00/2.48, 2.54/2.12, 2.93/2.44 | 0.82/0.77, 0.69/0.59, 0.79/0.72 | 6.63/4.15, 5.28/3.67, 6.45/4.79 |
+| `2deed0f4`, `ahead shell` | 5.18/4.03, 5.33/4.22, 4.99/3.61 | 4.99/3.70, 5.72/4.36, 5.08/3.72 | 2.25/2.05, 2.82/2.49, 2.39/2.22 | 0.63/0.58, 0.76/0.71, 0.63/0.58 | 5.20/3.98, 5.99/4.58, 5.12/9.34 |
+| `bba6160`, `ahead run` | 10.12/5.17, 8.82/4.18, 8.86/3.95 | 11.71/5.94, 10.05/4.72, 7.96/3.72 | 3.99/2.48, 3.74/2.44, 3.16/1.99 | 0.90/0.67, 0.98/0.72, 0.82/0.58 | 17.95/4.14, 18.94/4.86, 17.18/3.82 |
+| `989d9ddd`, `ahead run` | 17.39/4.30, 15.13/3.69, 19.19/4.26 | 16.86/4.14, 16.05/6.82, 17.30/4.80 | 4.33/2.19, 6.27/3.57, 4.88/2.52 | 0.68/0.55, 0.82/0.63, 0.92/0.89 | 19.65/4.09, 18.21/4.14, 22.78/5.17 |
+| `2deed0f4`, `ahead run` | 12.19/3.87, 8.13/3.85, 8.27/3.84 | 7.91/3.89, 8.06/3.88, 8.31/3.80 | 3.45/2.07, 3.45/3.67, 3.60/2.04 | 0.66/0.62, 0.67/0.59, 0.64/0.64 | 10.68/3.85, 10.73/4.24, 10.43/3.94 |
+| `2deed0f4`, `ahead run`, a virtual machine's defaults | 7.52/3.95 | 7.51/3.78 | 3.93/2.11 | 1.03/0.62 | 8.82/3.89 |
+
+The same in times local disk's, with the median:
+
+|  | From an empty cache | Full | Incremental | No-op | Full, while a colleague edits |
+|---|---|---|---|---|---|
+| `989d9ddd`, `ahead shell` | 1.51, 1.39, 1.45: **1.45** | 1.36, 1.31, 1.26: **1.31** | 1.21, 1.20, 1.20: **1.20** | 1.06, 1.17, 1.10: **1.10** | 1.60, 1.44, 1.35: **1.44** |
+| `2deed0f4`, `ahead shell` | 1.29, 1.26, 1.38: **1.29** | 1.35, 1.31, 1.37: **1.35** | 1.10, 1.13, 1.08: **1.10** | 1.09, 1.07, 1.09: **1.09** | 1.31, 1.31, 0.55: **1.31** |
+| `bba6160`, `ahead run` | 1.96, 2.11, 2.24: **2.11** | 1.97, 2.13, 2.14: **2.13** | 1.61, 1.53, 1.59: **1.59** | 1.34, 1.36, 1.41: **1.36** | 4.34, 3.90, 4.50: **4.34** |
+| `989d9ddd`, `ahead run` | 4.04, 4.10, 4.50: **4.10** | 4.07, 2.35, 3.60: **3.60** | 1.98, 1.76, 1.94: **1.94** | 1.24, 1.30, 1.03: **1.24** | 4.80, 4.40, 4.41: **4.41** |
+| `2deed0f4`, `ahead run` | 3.15, 2.11, 2.15: **2.15** | 2.03, 2.08, 2.19: **2.08** | 1.67, 0.94, 1.76: **1.67** | 1.06, 1.14, 1.00: **1.06** | 2.77, 2.53, 2.65: **2.65** |
+| `2deed0f4`, `ahead run`, a virtual machine's defaults | 1.90 | 1.99 | 1.86 | 1.66 | 2.27 |
+
+| The bar, and the median against it | From an empty cache | Full | Incremental | No-op | Full, while a colleague edits |
+|---|---|---|---|---|---|
+| `ahead shell` | 1.15; missed by 0.43 s | 1.05; missed by 1.02 s | 1.05; met by 0.02 s | 0.9; met by 0.01 s | 1.3; met by 0.09 s |
+| `ahead run` | 1.7; missed by 1.62 s | 1.6; missed by 1.73 s | 1.4; missed by 0.43 s | 0.9; met by 0.02 s | 2.0; missed by 2.43 s |
+
+**Under `ahead run` the cold, full and contended builds take about half the previous release's time.** Each run beats its best, in seconds and in ratios. The incremental and no-op builds do so in seconds only.
+**In `ahead shell` we claim no gain,** since every range of seconds overlaps the previous release's. The full build's ratio is 1.35 for 1.31, within the old range.
+Against `bba6160`, only the no-op and contended builds gain in both ways. The incremental build's median ratio, 1.67, is above that commit's worst, though its seconds are not.
+
+One cold build under `ahead run` took 12.19 s, about 4 s more than the others, like [two earlier stalls](#earlier-commits-of-040). We do not know why. Local disk stalled too: the ratios 0.55, 0.94 and 2.35 come of that.
+Three of the four bars that are met are met by 0.02 s or less. The contended build under `ahead run` misses by more than at `c543ec23`, 2.43 s for 1.62, on another machine.
+With a virtual machine's defaults the five builds miss their bars by 0.69, 1.34, 0.86, 0.35 and 0.92 s. That run had a quiet host.
+
+### The scripts of 0.4.0
+
+The check's `tools.py`, three times, with `2deed0f4` alone.
+
+| Script | First run | Second | Third | The bar |
+|---|---|---|---|---|
+| `own-tcp-connection` | 0.19/0.16, 0.21/0.16, 0.16/0.15 | 0.15/0.13, 0.21/0.20, 0.20/0.17 | 0.17/0.14, 0.15/0.11, 0.16/0.13 | Met |
+| `readonly-shared-mapping` | 0.44/0.19, 0.42/0.20, 0.41/0.19 | 0.37/0.16, 0.40/0.16, 0.38/0.18 | 0.40/0.20, 0.39/0.19, 0.41/0.18 | Met |
+| `sqlite-wal-regression` | 0.24/0.08, 0.28/0.08, 0.23/0.08 | 0.21/0.06, 0.21/0.05, 0.32/0.05 | 0.21/0.06, 0.21/0.05, 0.21/0.05 | Met |
+| `cpu-time-limit` | 0.42/0.18, 0.34/0.17, 0.34/0.17 | 0.41/0.15, 0.35/0.16, 0.33/0.15 | 0.43/0.18, 0.36/0.16, 0.35/0.17 | Met |
+| `merged-coverage` | 1.07/1.15, 1.25/0.88, 1.13/0.87 | 1.13/0.86, 1.09/0.83, 1.06/0.88 | 1.05/0.79, 1.02/0.84, 1.09/0.78 | Met |
+| `large-simulator` | 1.69/1.79, 1.90/1.63, 1.80/1.58 | 1.95/1.93, 2.47/2.29, 2.36/2.05 | 2.33/2.17, 2.18/2.06, 2.34/2.00 | Met |
+| `mapped-linker-output` | 1.08/0.53, 1.16/0.56, 1.13/0.58 | 1.17/0.58, 1.22/0.61, 1.17/0.66 | 1.12/0.60, 1.13/0.62, 1.09/0.58 | Missed in two runs of three, by up to 0.06 |
+| `scratch-in-tmp` | 0.68/0.22, 0.69/0.25, 0.67/0.24 | 0.59/0.20, 0.58/0.19, 0.58/0.19 | 0.60/0.22, 0.60/0.21, 0.62/0.22 | Met |
+| `package-under-fakeroot` | 1.64/0.45, 1.66/0.41, 1.71/0.42 | 1.67/0.41, 1.73/0.47, 1.58/0.39 | 1.63/0.35, 1.74/0.37, 1.60/0.46 | Missed by 0.76 to 0.81 |
+
+The check passed seven, seven and eight of nine. `mapped-linker-output` met its bar at `c543ec23`, and now misses it in two runs, though its median on the share is the same 1.13 s. `scratch-in-tmp` met its bar with nothing to spare in the first run.
+`readonly-shared-mapping` takes 0.40 s for that commit's 0.25, and 0.19 for 0.08 on local disk. `large-simulator` no longer has tries of 3.8 s. Those commits did not alternate.
+
+### The flows of 0.4.0
+
+`bench/flows_at_once.py --at-once 9 --patience 20`. There are now 55 flows, since `futures` is new. One that did not finish counts as the slowest of all. Many of the flows guided the cures, so the set favours the newer programs.
+
+| The median flow, times local disk's, in each run | `989d9ddd` | `2deed0f4` | `2deed0f4`, a virtual machine's defaults | `2deed0f4`, 80 ms |
+|---|---|---|---|---|
+| From an empty cache | 1.85, 1.81, 1.77 | 1.54, 1.46, 1.47 | 1.59 | 1.57 |
+| After an edit | 1.89, 1.75, 2.01 | 1.39, 1.52, 1.39 | 1.53 | 1.49 |
+| After an edit, less two round trips (bar 1.2) | 1.76, 1.64, 1.87 | 1.33, 1.45, 1.31 | 1.33 | 1.36 |
+| Flows whose median is over 2 after an edit, less two round trips (bar: none) | 24 | 11 | 15 | 12 |
+
+**The median flow gains beyond the old range,** in seconds too. After an edit its seconds on the share were 3.27, 2.60 and 2.49, against 4.14, 3.93 and 4.04. From an empty cache they were 3.76, 3.06 and 2.80, against 4.29, 4.57 and 4.19.
+**Both bars are missed:** the median by 0.13, and the worst by eleven flows. Those are, less two round trips, fakeroot 2.08, ccache and filters 2.21, cargo 2.26, bazel 2.39, rpm 2.71, go 2.73, futures 4.09, pool 5.34, and fossil and gradle, which were given up.
+The median after an edit, 1.39, is above the 1.34 of `b467e440` on a quieter host. Gradle was given up in two runs, against one at that commit. Autotools was given up once with each release.
+
+**Four flows took longer on the share after an edit in every run than in any of the previous release's:** pip (a median of 4.57 s for 4.04), cmake (2.36 for 2.18), expect (5.91 for 5.43) and ghdl (1.11 for 0.99). Only pip's ratio is also worse in every run, 1.22 for 1.06.
+From an empty cache, fortran (1.69 for 1.50), sphinx (1.42 for 1.28) and verilator (1.33 for 1.03) have worse ratios in every run. We did not look for causes.
+
+With a virtual machine's defaults, bazel, ccache, go and meson were given up as well as fossil, and scons took 17.77 s after an edit. The previous release was not run that way, or at 80 ms.
+
+| Flow | `989d9ddd`, cold | After an edit | `2deed0f4`, cold | After an edit |
+|---|---|---|---|---|
+| ant | given up, 18.38/3.01, 19.92/3.35 | not run, 18.35/3.01, 16.20/2.93 | 4.34/3.48, 4.49/2.71, 6.13/3.32 | 5.55/3.98, 5.06/2.96, 8.26/4.65 |
+| autotools | given up, 17.53/12.62, 16.85/13.68 | not run, 4.77/4.37, 4.75/4.47 | 18.34/14.46, 15.96/13.32, given up | 5.45/5.15, 4.45/4.00, not run |
+| bats | 4.36/1.42, 4.91/1.32, 4.94/1.38 | 4.76/1.71, 3.93/2.02, 4.33/2.06 | 2.78/2.16, 2.21/1.55, 2.46/2.02 | 4.01/2.07, 2.88/1.35, 3.10/2.36 |
+| bazel | 18.37/9.07, 13.33/5.42, 13.71/6.05 | 14.51/2.34, 13.42/1.10, 14.07/1.39 | 8.55/5.61, 7.24/5.53, 11.02/6.35 | 3.68/2.49, 6.05/2.10, 8.26/3.41 |
+| borg | 3.69/2.40, 3.61/2.49, 4.02/2.56 | 2.53/2.00, 2.06/1.68, 2.32/1.83 | 4.35/2.50, 3.49/2.25, 3.77/2.76 | 2.70/2.23, 2.38/2.18, 2.35/1.89 |
+| cargo | given up, given up, given up | not run, not run, not run | 13.74/5.56, 12.89/4.27, 18.58/5.64 | 7.39/3.09, 5.97/2.67, 7.25/3.16 |
+| ccache | 10.14/3.91, 9.77/3.57, 9.35/3.77 | 11.41/3.10, 9.44/3.84, 10.54/4.06 | 8.84/4.35, 7.79/3.51, 8.19/4.04 | 8.54/3.81, 7.46/3.11, 8.05/4.20 |
+| cmake | 2.67/2.11, 2.43/2.04, 2.88/2.16 | 2.21/1.77, 2.12/1.96, 2.18/1.79 | 3.30/2.46, 2.56/2.17, 2.80/2.75 | 2.38/1.89, 2.25/1.95, 2.36/1.92 |
+| coverage | 2.70/1.48, 2.60/1.71, 2.50/1.72 | 2.16/1.15, 1.89/1.08, 2.37/1.17 | 2.73/1.65, 2.20/1.63, 2.48/1.60 | 2.39/2.01, 1.95/1.17, 1.72/1.13 |
+| cython | 2.80/2.75, 2.57/2.02, 3.02/2.36 | 2.74/2.20, 2.20/2.17, 2.41/2.40 | 3.55/2.74, 3.27/2.66, 2.84/2.63 | 3.42/2.89, 2.60/2.57, 2.86/2.42 |
+| doxygen | 0.95/1.01, 0.90/0.61, 1.07/0.63 | 0.86/0.61, 0.69/0.50, 0.98/0.79 | 1.31/1.03, 1.03/0.94, 0.88/0.68 | 1.07/0.91, 0.88/0.58, 0.81/0.58 |
+| dpkg | 7.65/7.55, 7.37/6.68, 7.53/6.42 | 7.28/6.41, 7.08/6.45, 7.53/6.54 | 7.50/7.25, 6.71/6.30, 8.05/7.93 | 8.56/7.65, 6.69/6.38, 6.94/7.20 |
+| dune | 1.89/1.02, 1.76/1.06, 2.16/1.00 | 1.44/0.70, 1.24/0.63, 1.43/0.63 | 3.97/1.47, 1.95/1.16, 2.18/0.89 | 2.79/1.22, 1.57/0.73, 1.42/0.72 |
+| expect | 5.37/5.24, 5.21/4.84, 5.50/4.88 | 5.59/4.74, 4.72/4.96, 5.43/5.02 | 6.04/5.45, 5.44/4.50, 6.16/5.41 | 6.59/5.50, 5.83/4.40, 5.91/5.22 |
+| fakeroot | 19.08/0.61, 18.53/0.65, 18.72/0.67 | given up, given up, given up | 2.55/0.90, 1.63/0.84, 1.69/0.66 | 2.92/1.19, 1.62/0.72, 1.57/0.72 |
+| filters | 5.04/1.58, 4.57/1.29, 4.80/1.52 | 5.14/1.40, 3.82/1.21, 4.14/1.20 | 5.77/1.86, 3.59/1.63, 3.66/1.55 | 4.86/1.63, 3.48/1.52, 3.11/1.57 |
+| fortran | 0.61/0.65, 0.63/0.41, 0.60/0.40 | 0.60/0.42, 0.54/0.34, 0.73/0.39 | 0.91/0.57, 0.66/0.39, 0.63/0.36 | 1.21/0.81, 0.80/0.39, 0.66/0.36 |
+| fossil | given up, given up, given up | not run, not run, not run | given up, given up, given up | not run, not run, not run |
+| fpga | 6.20/5.24, 6.08/4.48, 6.73/4.91 | 7.15/6.23, 5.84/4.43, 5.99/5.43 | 6.77/5.28, 5.01/5.03, 6.29/6.78 | 7.80/6.51, 6.68/5.26, 6.63/6.62 |
+| futures | 4.28/0.60, 3.84/0.49, 4.19/0.53 | 4.36/0.54, 3.99/0.43, 4.39/0.53 | 3.76/1.35, 2.06/0.66, 2.30/0.53 | 4.01/0.81, 2.33/0.54, 2.11/0.56 |
+| ghdl | 1.12/0.88, 0.94/0.71, 1.10/0.79 | 1.09/0.85, 0.92/0.72, 0.99/0.80 | 1.47/1.23, 1.12/0.73, 1.13/0.78 | 1.49/1.03, 1.11/0.93, 1.11/0.80 |
+| git | 1.60/0.42, 1.50/0.43, 1.41/0.44 | 1.74/0.92, 1.58/0.79, 1.65/0.82 | 1.37/0.78, 1.37/0.68, 1.12/0.48 | 1.82/1.06, 1.48/0.87, 1.31/0.89 |
+| gnat | 0.92/0.95, 0.73/0.51, 0.80/0.55 | 0.70/0.49, 0.60/0.38, 0.61/0.43 | 1.22/0.83, 0.83/0.57, 0.80/0.60 | 0.97/0.70, 0.68/0.50, 0.62/0.49 |
+| go | 14.94/4.49, 6.59/2.58, 8.72/3.07 | 7.94/1.88, 6.07/1.69, 5.82/1.40 | 10.26/3.18, 8.58/3.56, 13.09/3.60 | 6.06/2.77, 6.83/2.01, 9.70/3.51 |
+| gradle | given up, given up, given up | not run, not run, not run | given up, 17.78/8.66, given up | not run, 7.19/1.91, not run |
+| iverilog | 1.12/0.91, 0.96/0.68, 0.96/0.73 | 0.98/0.84, 0.83/0.64, 1.50/0.79 | 1.53/0.95, 1.05/0.88, 1.07/0.84 | 1.26/1.04, 0.97/0.76, 1.04/0.76 |
+| latex | 1.95/2.31, 1.61/1.40, 2.45/1.60 | 1.67/1.22, 1.27/1.17, 1.36/1.00 | 2.53/2.33, 3.06/2.22, 2.05/1.82 | 2.02/1.80, 1.58/1.35, 1.27/0.99 |
+| mercurial | 3.51/2.16, 3.51/1.94, 3.28/1.85 | 3.01/2.29, 3.53/2.50, 3.08/2.06 | 3.97/2.68, 2.88/2.57, 2.78/2.35 | 2.74/2.53, 2.47/2.43, 2.29/2.24 |
+| meson | 12.96/2.78, 14.19/2.38, 8.86/2.64 | 12.67/2.39, 12.62/3.06, 10.10/1.81 | 6.95/3.75, 5.74/2.90, 5.28/2.59 | 5.99/3.27, 4.60/2.53, 4.02/2.24 |
+| model | given up, given up, given up | not run, not run, not run | 16.81/8.81, 11.22/7.77, 9.70/6.58 | 9.50/8.32, 9.28/7.27, 6.50/6.94 |
+| mypy | 4.27/3.43, 3.72/2.63, 3.22/2.68 | 2.56/1.74, 2.18/1.73, 2.46/1.30 | 5.05/3.98, 4.55/3.45, 3.81/3.04 | 4.14/2.45, 2.77/2.13, 2.56/1.97 |
+| ngspice | 4.25/1.48, 3.96/1.24, 3.95/1.42 | 3.96/1.44, 3.96/1.25, 4.01/1.27 | 2.25/2.04, 2.24/1.39, 1.94/1.20 | 2.11/1.69, 2.00/1.57, 1.63/1.48 |
+| npm | 7.18/5.34, 3.99/2.43, 4.35/3.18 | 4.73/4.86, 3.93/2.41, 3.46/2.79 | 3.79/2.54, 3.80/2.94, 5.20/3.09 | 4.83/2.87, 4.06/2.43, 5.86/3.84 |
+| parallel | 1.96/1.37, 1.71/1.18, 1.83/1.24 | 1.62/1.15, 1.46/0.98, 1.44/1.01 | 2.29/2.14, 2.42/1.29, 1.71/1.46 | 2.10/1.68, 2.07/1.27, 1.43/1.41 |
+| pascal | 0.43/0.30, 0.46/0.23, 0.40/0.23 | 0.48/0.22, 0.43/0.17, 0.50/0.18 | 0.53/0.32, 0.43/0.25, 0.50/0.23 | 0.64/0.31, 0.55/0.26, 0.39/0.23 |
+| pip | 10.36/7.92, 7.87/9.11, 9.75/8.37 | 4.14/4.12, 3.47/3.03, 4.04/3.81 | 11.41/9.57, 9.91/7.97, 10.68/10.31 | 5.54/4.51, 4.57/3.75, 4.49/3.92 |
+| pool | 5.05/0.41, 5.40/0.38, 5.11/0.37 | 5.52/0.40, 6.07/0.74, 4.96/0.37 | 3.35/0.55, 2.91/0.49, 2.42/0.67 | 3.93/0.93, 2.47/0.44, 2.46/0.39 |
+| pools | 4.07/1.58, 5.78/2.25, 3.79/1.95 | 3.81/1.64, 3.13/1.57, 4.67/1.89 | 4.53/1.77, 3.68/1.88, 3.27/1.82 | 3.27/1.71, 3.20/1.80, 2.80/1.70 |
+| prove | 4.29/3.44, 5.27/4.23, 3.90/3.22 | 4.08/3.38, 4.38/4.06, 3.57/3.19 | 5.91/4.98, 4.11/4.17, 3.90/3.64 | 4.42/4.10, 3.98/3.59, 3.47/3.29 |
+| pytest | 3.03/1.51, 3.86/2.60, 2.15/1.48 | 2.41/1.50, 3.30/2.25, 2.03/1.55 | 4.66/2.37, 2.54/2.46, 2.31/2.02 | 3.50/2.55, 2.77/1.83, 2.41/1.75 |
+| qflow | 7.84/4.63, 6.90/3.57, 6.76/3.43 | 5.95/3.52, 5.98/3.72, 6.22/3.86 | 6.21/3.50, 5.24/3.58, 7.02/4.97 | 5.81/4.05, 4.99/3.24, 5.75/4.21 |
+| quilt | given up, given up, given up | not run, not run, not run | 7.51/6.82, 8.21/5.80, 6.99/4.77 | 6.04/4.85, 5.93/4.91, 5.90/4.32 |
+| rake | 2.52/1.58, 3.41/1.95, 2.43/1.45 | 2.41/1.60, 2.10/1.59, 2.86/1.69 | 2.56/2.03, 2.10/1.60, 1.90/1.53 | 2.47/1.86, 2.07/1.68, 1.90/1.55 |
+| redis | 11.07/1.17, 11.13/1.83, 11.37/1.11 | 10.95/1.07, 10.50/1.07, 10.77/1.38 | 2.96/1.72, 2.39/1.36, 2.11/1.18 | 2.55/1.73, 2.37/1.32, 2.06/1.18 |
+| release | 1.32/0.41, 1.19/0.37, 1.17/0.68 | 0.97/0.35, 0.94/0.33, 0.99/0.34 | 1.36/0.47, 1.23/0.47, 1.15/0.40 | 0.85/0.39, 0.67/0.36, 0.63/0.35 |
+| rpm | 2.88/0.98, 2.88/1.05, 3.24/1.01 | 2.50/0.76, 2.30/0.74, 2.43/0.74 | 2.32/1.31, 2.16/1.00, 1.79/0.82 | 2.83/1.00, 1.55/0.94, 2.66/0.77 |
+| scons | 10.85/4.87, 9.18/3.79, 9.19/3.93 | 12.20/4.38, 11.80/3.90, 11.17/3.36 | 9.12/3.74, 8.78/3.49, 9.28/4.02 | 9.75/4.94, 9.49/4.13, 11.88/5.99 |
+| snakemake | 7.55/1.73, 9.41/1.55, 9.00/1.84 | 8.86/1.24, 8.01/1.28, 8.12/1.63 | 2.89/1.72, 2.78/1.66, 2.69/1.39 | 2.77/1.84, 2.66/1.77, 2.49/1.39 |
+| sphinx | 2.78/2.56, 2.67/2.09, 2.93/2.25 | 1.96/1.87, 2.14/1.85, 2.92/2.19 | 3.42/2.29, 3.34/2.35, 2.88/2.09 | 2.65/2.45, 2.40/2.25, 2.40/2.10 |
+| sqlite | given up, given up, given up | not run, not run, not run | 0.53/3.03, 0.55/1.45, 0.71/1.93 | 0.58/1.73, 0.56/1.51, 0.65/2.07 |
+| subversion | 2.22/1.22, 2.25/1.49, 2.83/1.35 | 0.97/0.80, 1.01/0.82, 1.18/0.95 | 2.53/1.64, 2.30/1.50, 2.27/1.67 | 1.11/0.88, 1.00/0.77, 0.94/0.89 |
+| tcsh | 5.75/1.51, 5.66/1.38, 6.00/1.50 | 4.75/1.41, 4.66/1.42, 4.70/1.65 | 3.18/1.66, 3.23/1.58, 2.82/1.47 | 3.13/1.64, 2.94/1.64, 2.77/1.61 |
+| tidy | 1.12/0.92, 1.00/0.80, 1.13/0.93 | 1.02/0.84, 0.98/0.84, 1.23/0.91 | 1.17/1.03, 1.25/1.01, 1.04/0.87 | 1.08/0.97, 1.12/1.01, 0.98/0.91 |
+| timing | 2.56/2.58, 2.91/2.56, 3.70/3.09 | 2.49/2.34, 2.60/2.38, 2.83/2.83 | 3.25/3.32, 2.90/3.09, 2.61/2.75 | 2.48/2.59, 2.55/2.55, 2.40/2.39 |
+| verilator | 11.82/11.48, 10.58/9.78, 9.93/9.94 | 9.69/10.68, 9.45/8.63, 9.36/8.70 | 12.27/9.21, 10.43/9.24, 15.51/11.42 | 10.30/10.26, 8.31/8.67, 10.86/11.44 |
+
+`2deed0f4` ran once with `--set 'clock_keeps_running = false'`, and once with `--rtt 80ms`:
+
+| Flow | A virtual machine's defaults, cold | After an edit | 80 ms, cold | After an edit |
+|---|---|---|---|---|
+| ant | 4.25/2.59 | 3.87/2.82 | 4.17/2.67 | 4.76/3.11 |
+| autotools | 15.42/11.99 | 4.30/3.57 | 15.72/14.20 | 4.56/4.13 |
+| bats | 2.10/1.19 | 2.45/1.28 | 2.15/1.59 | 2.49/1.22 |
+| bazel | given up | not run | 7.94/5.24 | 5.53/2.17 |
+| borg | 3.14/1.77 | 2.64/1.70 | 3.16/2.05 | 2.35/1.66 |
+| cargo | 11.57/3.61 | 5.96/2.24 | 11.99/4.76 | 6.22/2.61 |
+| ccache | given up | not run | 8.39/3.63 | 7.64/3.22 |
+| cmake | 2.29/1.72 | 1.72/1.60 | 2.37/1.94 | 2.04/1.53 |
+| coverage | 1.96/1.28 | 1.42/0.99 | 1.95/1.56 | 1.58/1.07 |
+| cython | 2.55/2.31 | 2.48/2.01 | 2.88/2.28 | 2.26/2.16 |
+| doxygen | 0.93/0.59 | 0.96/0.59 | 0.88/0.84 | 0.79/0.81 |
+| dpkg | 6.30/5.95 | 6.67/5.44 | 6.68/6.19 | 6.24/6.42 |
+| dune | 1.76/0.85 | 1.19/0.66 | 1.81/1.15 | 1.33/0.63 |
+| expect | 4.36/4.39 | 5.22/4.04 | 5.46/4.64 | 5.15/4.42 |
+| fakeroot | 1.55/0.59 | 1.45/0.56 | 1.59/0.83 | 1.59/0.61 |
+| filters | 3.04/1.30 | 3.00/1.16 | 3.25/1.29 | 2.99/1.27 |
+| fortran | 0.56/0.35 | 0.55/0.36 | 0.61/0.38 | 0.57/0.35 |
+| fossil | given up | not run | given up | not run |
+| fpga | 4.41/4.20 | 5.72/4.57 | 5.31/4.80 | 5.88/4.88 |
+| futures | 2.10/0.44 | 1.99/0.51 | 2.00/0.49 | 1.99/0.43 |
+| ghdl | 1.01/0.76 | 0.97/0.68 | 1.07/0.69 | 1.01/0.76 |
+| git | 1.01/0.34 | 1.06/0.74 | 1.26/0.34 | 1.15/0.86 |
+| gnat | 0.73/0.51 | 0.66/0.40 | 0.74/0.53 | 0.62/0.40 |
+| go | given up | not run | 9.21/2.78 | 5.89/2.13 |
+| gradle | 17.55/8.50 | 7.98/2.34 | 18.64/8.81 | 8.67/1.94 |
+| iverilog | 0.87/0.72 | 0.92/0.62 | 0.98/0.80 | 0.93/0.72 |
+| latex | 1.99/1.97 | 1.15/0.97 | 2.11/2.07 | 1.47/0.90 |
+| mercurial | 2.42/1.82 | 2.23/1.95 | 2.89/1.79 | 1.92/1.84 |
+| meson | given up | not run | 4.89/2.41 | 3.77/1.99 |
+| model | 4.81/5.52 | 5.38/5.42 | 5.06/4.83 | 6.54/5.07 |
+| mypy | 3.19/3.07 | 1.90/1.40 | 3.84/2.56 | 2.17/1.37 |
+| ngspice | 1.53/1.19 | 1.55/1.14 | 1.95/1.11 | 1.68/1.21 |
+| npm | 7.25/3.16 | 7.51/2.39 | 3.88/2.71 | 4.08/2.71 |
+| parallel | 1.70/1.16 | 1.24/0.96 | 2.00/1.15 | 1.41/1.16 |
+| pascal | 0.39/0.20 | 0.39/0.17 | 0.48/0.15 | 0.52/0.20 |
+| pip | 9.55/6.56 | 3.92/3.16 | 8.94/7.42 | 3.76/2.92 |
+| pool | 2.72/0.40 | 2.68/0.40 | 2.91/0.44 | 2.95/0.35 |
+| pools | 3.35/2.00 | 3.43/1.62 | 3.11/1.70 | 2.94/1.52 |
+| prove | 3.75/3.20 | 3.51/3.25 | 3.72/3.01 | 3.44/3.10 |
+| pytest | 3.26/1.53 | 3.31/1.61 | 2.12/1.49 | 2.17/1.46 |
+| qflow | 5.22/3.28 | 4.95/3.17 | 5.49/3.48 | 5.13/3.48 |
+| quilt | 7.29/4.77 | 6.14/4.57 | 7.05/4.45 | 5.55/3.96 |
+| rake | 1.79/1.44 | 1.91/1.61 | 1.78/1.36 | 1.74/1.49 |
+| redis | 1.88/1.06 | 1.97/1.04 | 2.04/1.11 | 2.01/1.12 |
+| release | 0.93/0.46 | 0.70/0.32 | 1.03/0.34 | 0.66/0.31 |
+| rpm | 2.23/0.81 | 2.08/0.82 | 1.87/0.77 | 1.89/0.85 |
+| scons | 19.74/3.36 | 17.77/2.99 | 8.95/3.43 | 10.37/4.03 |
+| snakemake | 2.97/1.44 | 2.71/1.54 | 2.68/1.25 | 2.21/1.34 |
+| sphinx | 3.13/2.04 | 2.44/1.92 | 3.19/1.91 | 2.11/1.95 |
+| sqlite | 0.61/1.35 | 0.51/1.41 | 0.67/1.45 | 0.65/2.27 |
+| subversion | 2.14/1.39 | 0.99/0.76 | 2.23/1.26 | 0.93/0.75 |
+| tcsh | 2.87/1.45 | 2.78/1.52 | 2.75/1.63 | 2.61/1.32 |
+| tidy | 1.16/0.92 | 1.07/0.92 | 1.17/0.96 | 1.03/0.88 |
+| timing | 3.04/2.81 | 2.52/2.37 | 2.71/2.67 | 2.35/2.35 |
+| verilator | 8.87/8.45 | 7.83/8.62 | 10.31/9.17 | 8.87/9.02 |
+
+### Single runs of 0.4.0
+
+`bench/main.py verilator --runs 3` took 4.62 s (4.53 to 4.72) for 4.37 on local disk, which just meets its bar of 1.03 and two round trips. Only that median and range were kept.
+`bench/main.py cpp --runs 1` took 14.64 s for 13.06, and misses the same bar by 1.07 s. The previous release ran neither.
+
+`build_speed.py --blocks 3 --output terminal` on six cores is the peers' workspace. It misses every bar. The record of its first two cold builds was cut off; the median ratio of the three was 2.54.
+Release 0.3.0's [0.86 s for a full build](#the-peers-again) was with `make -s`, so the two do not compare.
+
+| From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|
+| 1.34/0.53 | 1.32/0.56, 1.38/0.54, 1.30/0.58 | 0.67/0.32, 0.67/0.36, 0.74/0.36 | 0.21/0.12, 0.27/0.14, 0.30/0.15 | 2.75/0.53, 1.38/0.53, 1.51/0.56 |
+
+`bench/main.py --servers 1 mount-calls` ran once with each release, so we claim no gain. Both bars are missed.
+
+| Microseconds, and over passthrough | `989d9ddd` | `2deed0f4` | Bar |
+|---|---|---|---|
+| `read` of 4 KiB | 26.2, 43.4 | 25.8, 41.1 | 2 |
+| `stat` | 412, 2.58 | 157, 1.14 | 0.7 |
+| `open`, `read` and `close` | 579, 2.33 | 296, 1.23 | |
+
+### The peers beside 0.4.0
+
+Once, on another such machine, side by side on eight cores each: `make -s -j6` in 1,996 files, over 60 ms, with one server. Times are in seconds.
+
+| | Local disk, full | From an empty cache | Full | No-op | No-op, once its cache had aged | Right after a colleague's edit |
+|---|---|---|---|---|---|---|
+| CephFS 16, FUSE client | 0.57 | 147.6 | 108.0 | 5.9 | 7.9 | 11.6, right |
+| Kernel NFS 4.2, in a guest whose processor is emulated | 11.2 | 228.9 | 105.4 | 6.3 | 12.4 | 21.1, **stale**; right 65 s later, in 81.6 |
+
+With CephFS a writer waited 64 s while a reader was cut off. NFS's last two scenarios did not fit the 12 minutes that we gave it. MooseFS, sshfs and rclone were not run.
+
+### Earlier commits of 0.4.0
+
+`43554922` alternated with `bba6160` on another such machine, by `build_speed.py --rounds 1 --output terminal`. Processors waited 57, 5 and 20 s for their host with `bba6160`, and 60, 9 and 22 s with `43554922`, which includes its single runs.
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `bba6160`, `ahead run` | 8.83/4.24, 8.12/3.93, 8.98/4.26 | 9.18/4.49, 8.18/4.08, 8.63/4.31 | 3.52/2.33, 3.21/2.04, 3.39/2.26 | 0.96/0.70, 0.90/0.56, 0.95/0.64 | 18.02/4.54, 15.68/4.25, 15.85/4.04 |
+| `43554922`, `ahead run` | 9.61/4.50, 8.11/3.82, 8.14/4.36 | 11.64/4.44, 8.09/4.25, 8.42/4.55 | 3.62/2.44, 3.56/2.18, 6.09/2.59 | 0.77/0.68, 0.70/0.65, 0.76/0.69 | 10.80/4.53, 11.85/4.34, 10.15/4.12 |
+| `43554922`, into a file, once | 8.66/3.82 | 8.56/3.99 | 3.90/2.07 | 0.65/0.62 | 10.38/4.17 |
+| `43554922`, into a pipe, once | 8.13/4.13 | 8.03/4.05 | 3.56/2.07 | 0.63/0.61 | 10.26/3.88 |
+| `43554922`, `ahead shell`, a virtual machine's defaults, once | 5.41/4.16 | 5.40/4.17 | 2.67/2.23 | 0.84/0.67 | 5.60/3.99 |
+
+Two of those builds (11.64 and 6.09) stalled for about 3 s. At `3d355f8c`, 45 builds had no stall, on a machine whose host waits were 1 to 2 s. The host is the likely cause, but that is not proved.
+
+On four cores of a busy machine, in one to four runs, declaring the cache private brought ccache to 1.2 times local disk's time, Meson to 1.1, SCons to 1.2 (with `--private-tmp`) and Snakemake to 1.6, and Fossil from 47.6 s to 2.3.
+Go is slower with its cache private. See [waits-for-local-times](waits-for-local-times.md), [local-locks](local-locks.md) and [scratch-work](scratch-work.md).
