@@ -109,6 +109,10 @@ class Rollback {
       if (!rewind.kills()) continue;
       process->drop_pollers();
       job().regions.discard_grants_of(*process);
+      // Its clone has the placeholder again, and must fetch the pipe's real end once more.
+      for (Hold& hold : process->holds) {
+        if (rewind.checkpoint && hold.adopted_at >= rewind.checkpoint->at) hold.adopted_at = 0;
+      }
     }
   }
 
