@@ -55,12 +55,13 @@ That leaves about 30,000 s of processor time, which is 16 minutes on 32 cores th
 - Starting and ending a lab takes 0.6 to 1.3 s, of an average test's 2.5. No single step stood out.
 - The two longest tests repeat a fault 80 times. They start first and end before the suite does, so they were left as they are.
 
-Two whole runs followed, each in a fresh clone, and neither from an empty compiler cache:
+Three whole runs followed, each in a fresh clone, and none from an empty compiler cache:
 
 | Commit | Beside it | Took | Outcome |
 |---|---|---|---|
 | `1a94a858` | Six other users of labs, at loads up to 300, which starved the idle builds | 39 minutes | One test failed by a race of its own: its writer could not enter a share whose server was already waiting for a descriptor |
 | `0b97a161` | The promise checks, for its first five minutes | 20 minutes, of which the suite took 19 | Passed, with 6,868 tests |
+| `213dcc0e` | Nothing | 20 minutes | One test failed, by [a bug of the product](bugs/a-rolled-back-reader-could-not-fetch-its-pipe-again.md) |
 
 In the first, one case that takes 14 s in the suite took 420 s under TSan, and started last. With the longest tests of every stage first, that stage took 308 s for 661. **The aim of 15 minutes is missed.** The suite is now the longest path.
 

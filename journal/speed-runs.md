@@ -870,3 +870,15 @@ Two of those builds (11.64 and 6.09) stalled for about 3 s. At `3d355f8c`, 45 bu
 
 On four cores of a busy machine, in one to four runs, declaring the cache private brought ccache to 1.2 times local disk's time, Meson to 1.1, SCons to 1.2 (with `--private-tmp`) and Snakemake to 1.6, and Fossil from 47.6 s to 2.3.
 Go is slower with its cache private. See [waits-for-local-times](waits-for-local-times.md), [local-locks](local-locks.md) and [scratch-work](scratch-work.md).
+
+### After the last fixes
+
+`213dcc0e` ran once by itself on another such machine, with host waits of 10 to 41 s in each part. Every answer was right. Seconds are on the share and on local disk.
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `ahead shell` | 5.05/3.99 | 5.10/3.97 | 2.52/2.18 | 0.62/0.60 | 5.26/3.95 |
+| `ahead run` | 8.43/4.28 | 8.22/4.66 | 3.72/2.26 | 0.64/0.61 | 10.00/4.27 |
+
+After an edit, the flows that the longer wait in `stat` could slow took: ccache 7.35/3.23, Meson 4.14/2.35, SCons 9.78/4.67 and Go 7.05/2.17. Fossil and Gradle were given up.
+`contended-tail` had a median of 1.57/1.24. Its slowest build took 2.23, and the one with a killed sequencer 4.08/1.30.
